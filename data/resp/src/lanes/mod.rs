@@ -382,8 +382,8 @@ impl Lanes {
         let (lane, skipped) = (self[place].lane, self.first as usize % MARKS);
         let mark = lane as u16 | 1;
         let last = self.marks.iter().enumerate().find_map(|(line, marks)| {
-            // This stops at none of them, so that it compares them together.
-            marks.iter().fold(false, |any, &it| any | (it == mark)).then_some(())?;
+            // This compares them together.
+            marks.contains(&mark).then_some(())?;
             let mut places = (0..MARKS).filter(|&at| marks[at] == mark).map(|at| line * MARKS + at - skipped);
             places.find(|&other| other < place && self[other].lane == lane)
         });
