@@ -44,6 +44,13 @@ pub struct Span {
 }
 
 impl Span {
+    /// The `{tag}` that all its keys have, if there is one.
+    pub fn only_tag(&self) -> Option<&[u8]> {
+        tag(&self.start).filter(|tag| {
+            self.end.as_ref().is_some_and(|end| end.starts_with(tag)) || Span::prefixed(tag).covers(self)
+        })
+    }
+
     /// The keys that begin with `prefix`.
     pub fn prefixed(prefix: &[u8]) -> Span {
         let last = prefix.iter().rposition(|&byte| byte != u8::MAX);

@@ -4,6 +4,7 @@
 //! The entry may still be replaced, so its effects wait here, where later entries and reads can see them.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use smallvec::SmallVec;
 use super::overlay::Changed;
 use super::recent::Recent;
 use super::stamps::{Fed, Taped};
+use super::tags::WrittenTags;
 use crate::work::budget::{Budgets, Class};
 
 /// Going through this many unapplied keys costs about as much as one lookup.
@@ -163,6 +165,7 @@ pub struct Ahead {
     stops: [Index; STOPS],
     /// The writes that have left it lately, once it has been asked about those.
     recent: Option<Box<Recent>>,
+    tags: RefCell<Option<Box<WrittenTags>>>,
 }
 
 impl Ahead {
@@ -444,13 +447,21 @@ impl Ahead {
         if let Some(changes) = is_small.then(|| self.writes_to(named, work_max)).flatten() {
             return (changes, last);
         }
+        let mut tags = self.tags.borrow_mut();
+        let listed = if let Command::Page { span, .. } = read { span.only_tag() } else { None };
+        let mut known = listed.map(|tag| tags.get_or_insert_default().search(tag, through + 1));
         while through < last {
+            if known.as_ref().is_some_and(|(tags, wanted)| tags.rule_out(through + 1, *wanted)) {
+                through += 1;
+                continue;
+            }
             let effects = effects_at(&self.outcomes, self.through.index, through + 1);
             searched += 1 + keys * effects.len();
             if searched > work_max * SEARCHED_PER_WORK {
                 break;
             }
             through += 1;
+            known.iter_mut().for_each(|(tags, _)| tags.note(through, effects));
             let found = effects.iter().filter(|it| countersign_kv::depends_on(read, it.space, &it.key));
             changes.extend(found.map(|effect| (through, effect)));
         }
@@ -468,7 +479,7 @@ impl Ahead {
             }
             Command::At(_) => false,
             _ if !self.purges.is_empty() || self.has_locks => true,
-            Command::Page { span, .. } => {
+            Command::Page { span, .. } if span.only_tag().is_none() => {
                 let mut effects = self.newest.iter().filter_map(|place| self.effect(place));
                 effects.any(|effect| effect.space == Space::Data && span.contains(&effect.key))
             }

@@ -23,6 +23,7 @@ mod recent;
 pub mod shed;
 pub mod stamps;
 pub mod state;
+mod tags;
 pub mod tail;
 pub mod watch;
 pub mod writes;

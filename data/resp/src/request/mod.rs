@@ -9,7 +9,7 @@ use std::fmt::Display;
 
 use countersign_types::command::Op;
 use countersign_types::snapshot::{Manage, SnapshotId};
-use countersign_types::{Bytes, Span, keys};
+use countersign_types::{Bytes, Span};
 use smallvec::SmallVec;
 
 use crate::frame::{Frame, Protocol};
@@ -138,10 +138,7 @@ impl Request {
     /// tag after it has succeeded in another, and no later write to that tag may run before it is sent again.
     pub(crate) fn runs_alone(&self) -> bool {
         match self.without_snapshot() {
-            Request::Range { span, .. } => {
-                let tag = keys::group(&span.start);
-                !(matches!(tag, [b'{', .., b'}']) && Span::prefixed(tag).covers(span))
-            }
+            Request::Range { span, .. } => span.only_tag().is_none(),
             Request::Info(sections) => Info::asks_for_keys(sections),
             Request::Purge(_) => true,
             Request::InParts(op) => op.writes(),
