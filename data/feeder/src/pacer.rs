@@ -7,8 +7,8 @@ use countersign_router::Router;
 use countersign_types::command::Command;
 use countersign_types::feed::{Beat, Begun, Pulse, Stamp};
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::Standing;
-use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId};
+use countersign_types::wire::feed::{Close, FeedMessage, Standing};
+use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId, Role};
 
 use crate::closing::Closing;
 use crate::cut::Cut;
@@ -28,6 +28,9 @@ pub struct Pacer {
     closing: Option<Closing>,
     /// The last cut in the archive, and the last beat that has added nothing to it.
     archived: Option<(Arc<Cut>, Beat)>,
+    /// The latest pulse, and whether nodes may drop more than they were told with it.
+    pulse: Option<Pulse>,
+    has_more_archived: bool,
     /// The keys of the empty writes that are under way, by their tags.
     nudges: BTreeMap<u64, Bytes>,
 }
@@ -44,6 +47,8 @@ impl Pacer {
             archived: last.clone().map(|it| (it.clone(), it.beat)),
             newest: last,
             closing: None,
+            pulse: None,
+            has_more_archived: false,
             nudges: BTreeMap::new(),
         }
     }
@@ -60,6 +65,7 @@ impl Pacer {
         let beat = self.archived.as_ref().map_or(cut.beat, |(_, beat)| cut.beat.max(*beat));
         // An idle cut may not be stored, so a feeder must still be able to go on from the older one.
         let older = self.archived.take().map(|(older, _)| older).filter(|it| cut.is_idle_since(it));
+        self.has_more_archived |= older.is_none();
         self.archived = Some((older.unwrap_or_else(|| cut.clone()), beat));
     }
 
@@ -116,10 +122,10 @@ impl Pacer {
         if self.closing.is_none() && has_room && now.steady_ms >= self.next_at_ms {
             (self.highest, self.next_at_ms) = (self.highest + 1, now.steady_ms + self.beat_ms);
             let begun = Begun { beat: self.highest, charter: router.charter().number, feeder: self.run };
-            let pulse = router.log().identity().sign(begun);
+            let pulse = self.pulse.insert(router.log().identity().sign(begun)).clone();
             self.closing = Some(Closing::new(pulse, self.newest.clone(), router.log().map(), now));
         }
-        let Some(closing) = &mut self.closing else { return };
+        let Some(closing) = &mut self.closing else { return self.release(router, out) };
         closing.follow_map(router.log().map());
         closing.ask(self.archived.as_ref().map(|(cut, beat)| (&**cut, *beat)), nonces, now.steady_ms, out);
         for key in closing.nudges(&self.nudges.values().collect(), now.steady_ms) {
@@ -127,6 +133,18 @@ impl Pacer {
             router.raise_stamp(Stamp::start_of(closing.pulse().value.beat));
             router.submit(now, *nonces, Command::Cancel { key: key.clone() });
             self.nudges.insert(*nonces, key);
+        }
+    }
+
+    /// Nodes hear of that at once, and not with the next beat. A checkpoint has to write all that they still keep.
+    fn release(&mut self, router: &Router, out: &mut Outbox) {
+        let Some((pulse, (cut, archived))) = self.pulse.as_ref().zip(self.archived.as_ref()) else { return };
+        if std::mem::take(&mut self.has_more_archived) {
+            for node in router.charter().with_role(Role::Node) {
+                let (pulse, release) = (pulse.clone(), cut.filed_through(node));
+                let close = Close { nonce: 0, pulse, spans: Vec::new(), release, archived: *archived };
+                out.send(node, FeedMessage::Close(close.into()));
+            }
         }
     }
 

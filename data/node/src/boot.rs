@@ -116,7 +116,8 @@ impl Node {
         env.local.blocks = blocks;
         (env.starts.saved, env.starts.objections) = (starts, objections.transpose()?.unwrap_or_default());
         env.local.versions = Versions::open(&mut *store, &damage)?;
-        (*env.local.records.get_mut(), env.local.beats.pulse) = Records::open(&mut *store, &damage)?;
+        (*env.local.records.get_mut(), env.local.beats.pulse) =
+            Records::open(&mut *store, &damage, options.feed_bytes)?;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
         let mut services = Services {

@@ -108,6 +108,9 @@ impl Feed {
             (self.archived, self.kept_since_ms) =
                 (Some((close.archived.min(pulse.value.beat), env.now())), None);
         }
+        if close.spans.is_empty() {
+            return;
+        }
         self.closing.retain(|(.., earlier, _)| *earlier != from);
         if self.closing.len() < MAX_FEED_QUESTIONS {
             // The followers of a quiet range would otherwise not apply its last write for a while.
@@ -138,8 +141,8 @@ impl Feed {
         }
         while let Some((to, ask)) = self.asked.pop_front_if(|_| self.reading < MAX_FEED_READS) {
             let (Executor { env, replicas, .. }, nonce) = (&*executor, ask.nonce);
-            let (records, tenure) =
-                (env.local.records.borrow(), *self.tenure.get_or_insert_with(|| env.random()));
+            let (mut records, tenure) =
+                (env.local.records.borrow_mut(), *self.tenure.get_or_insert_with(|| env.random()));
             let copies = || replicas.all().map(|it| &it.state).filter(|it| it.owns_keys());
             let applied = || copies().map(|it| (&it.shape().span, it.summary.stamp));
             let stretches = if ask.wants_stretches {

@@ -11,6 +11,8 @@ use countersign_types::{Height, Millis};
 pub struct Options {
     /// Memory for recent entries. Older ones that a voter has missed go to the store.
     pub log_bytes: usize,
+    /// The change feed's records that stay in memory, which the store's cache gives up for them.
+    pub feed_bytes: usize,
     /// Memory for entries that are not yet applied or answered, and for requests that wait for a leader.
     pub pending_bytes: usize,
     /// The most that one range stores of those, if that is less than the charter allows.
@@ -29,6 +31,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             log_bytes: 8 << 20,
+            feed_bytes: 8 << 20,
             pending_bytes: 160 << 20,
             missed_bytes: u64::MAX,
             piece_bytes: 256 << 10,
@@ -530,6 +533,8 @@ pub const IDLE_ROUTERS_TURN: usize = 5;
 
 /// A page of the change feed ends with the row that takes it past this. With the largest row it fits in a message.
 pub const MAX_FEED_PAGE_BYTES: usize = 4 << 20;
+/// Records leave the memory this many at a time, which takes some 50 µs.
+pub const FEED_CHUNK_BYTES: usize = 64 << 10;
 /// Pages that are read at once. They share their threads with clients' listings.
 pub const MAX_FEED_READS: usize = 1;
 /// Feeders' questions that may wait. Each feeder has one of each kind.

@@ -97,7 +97,7 @@ fn run_some(executor: &mut Executor, duties: &[Duty], most: usize) {
 }
 
 pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
-    services.store.cede_memory(env.local.memory.marks);
+    services.store.cede_memory(env.local.memory.marks + env.local.records.get_mut().memory_bytes());
     let has_bad_sector = services.store.has_bad_sector();
     if !std::mem::replace(&mut env.local.isolation.has_bad_sector, has_bad_sector) && has_bad_sector {
         let detail = "a table of its store cannot be read, so its ranges replace it".into();

@@ -93,6 +93,7 @@ impl Scenario {
             operator_key,
             options: Options {
                 log_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
+                feed_bytes: [1 << 10, 1 << 20][usize::from(cluster.0[2] % 2)],
                 pending_bytes: Options::default().pending_bytes,
                 missed_bytes: pick(random, &[0, 4 << 10, u64::MAX, u64::MAX]),
                 piece_bytes: pick(random, &[128, 1 << 10, 64 << 10]),

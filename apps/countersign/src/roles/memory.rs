@@ -15,6 +15,8 @@ const LOG_SHARE: usize = 8;
 const LEAST_LOG_BYTES: usize = 8 << 20;
 /// The part of the memory that links may take besides, while peers send or read too slowly.
 pub const LINK_SHARE: usize = 4;
+/// The change feed's records cost little while they fit in this part of the memory, which at 1 GiB is two busy beats.
+const FEED_SHARE: usize = 8;
 /// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
 const PIECE_SHARE: usize = 1024;
 const PIECE_BYTES: RangeInclusive<usize> = 256 << 10..=1 << 20;
@@ -51,7 +53,13 @@ impl Shares {
         let log_bytes = (log_share / PINNED_LOG_FACTOR).max(log_share.min(LEAST_LOG_BYTES));
         let piece_bytes = (memory_bytes / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
         let pending_bytes = (memory_bytes / 8 * PENDING_EIGHTHS).min(MOST_PENDING_BYTES);
-        let node = Options { log_bytes, pending_bytes, piece_bytes, ..Options::default() };
+        let node = Options {
+            log_bytes,
+            feed_bytes: memory_bytes / FEED_SHARE,
+            pending_bytes,
+            piece_bytes,
+            ..Options::default()
+        };
         Self { store_bytes: memory_bytes - log_share - OVERHEAD_BYTES, node }
     }
 }

@@ -45,7 +45,7 @@ pub enum FeedMessage {
 pub struct Close {
     pub nonce: u64,
     pub pulse: Pulse,
-    /// The node lists its copies of these keys.
+    /// The node lists its copies of these keys. With none it does not answer.
     pub spans: Vec<Span>,
     /// The node may drop what it has filed through this beat.
     pub release: Beat,

@@ -151,6 +151,7 @@ fn a_lying_leader_and_a_follower_that_was_paused_cannot_keep_a_write_out_of_its_
     fed.lose(move |sent| sent.to == paused && matches!(sent.message, Message::Replica(_)));
     // The one honest node that knows of the write answers last.
     fed.slow_logs.insert(witness);
+    fed.restart_feeder();
     fed.twist = Box::new(hiding(liar));
     let beat = fed.last.as_ref().unwrap().beat;
     fed.feed_for(100);
@@ -232,7 +233,9 @@ fn one_copy_cannot_deny_a_record_while_the_third_is_slow() {
     let mut fed = Fed::new(3, 1);
     let [liar, slow, _] = fed.voters();
     fed.write("k");
-    fed.twist = Box::new(move |sent| hiding(liar)(sent).filter(|it| !it.touches(slow)));
+    fed.run(1_000);
+    let is_page = |sent: &Sent| matches!(sent.message, Message::Feed(FeedMessage::Rows { .. }));
+    fed.twist = Box::new(move |sent| hiding(liar)(sent).filter(|it| !(it.touches(slow) && is_page(it))));
     fed.feed_for(20_000);
     fed.twist = Box::new(hiding(liar));
     assert_eq!(fed.whole(), ["k=k"]);

@@ -21,9 +21,14 @@ pub fn payment(id: &str, floor: Option<i64>) -> Op {
     Op::Once { id: bytes(id), write: Write::Steps { steps }.into() }
 }
 
-fn kept_rows(fed: &Fed) -> usize {
-    let rows = |&node| fed.disk(node).contents(Space::Kept).into_keys().filter(|key| key[0] == 0xf0).count();
-    fed.with_role(Role::Node).iter().map(rows).sum()
+/// How many nodes' checkpoints hold any record.
+fn keeping(fed: &mut Fed) -> usize {
+    fed.with_role(Role::Node).into_iter().for_each(|node| fed.disk(node).set_checkpoint_bytes(1));
+    fed.run(3_000);
+    let keeps = |node: &ProcessId| {
+        fed.disk(*node).contents(Space::Kept).keys().any(|key| matches!(key[0], 0xf0 | 0xf1))
+    };
+    fed.with_role(Role::Node).into_iter().filter(keeps).count()
 }
 
 #[test]
@@ -109,7 +114,7 @@ fn a_feeder_that_was_away_for_a_split_a_merge_restarts_and_moves_of_every_copy_m
 #[test]
 fn a_beat_of_many_pages_comes_in_order_though_a_node_restarts_in_the_middle() {
     let mut fed = Fed::new(3, 2);
-    let keys = Vec::from_iter((0..60).map(|at| format!("{}{at}", ["a", "z"][at % 2])));
+    let keys = Vec::from_iter((0..60).map(|at| format!("{}{at}", ["z", "z", "a"][at % 3])));
     keys.iter().for_each(|key| fed.set(key, &"v".repeat(256 << 10)));
     while fed.gathered.is_empty() {
         fed.feed_for(TICK_MS);
@@ -128,14 +133,14 @@ fn nodes_keep_records_only_while_the_feed_is_on_and_until_they_are_archived() {
     let mut fed = Fed::turn_on(cluster);
     fed.write("during");
     fed.run(1_000);
-    assert_eq!((kept_rows(&fed), fed.whole()), (3, vec!["during=during".to_owned()]));
+    assert_eq!((keeping(&mut fed), fed.whole()), (3, vec!["during=during".to_owned()]));
     fed.feed_for(2 * BEAT_MS);
-    assert_eq!(kept_rows(&fed), 0);
+    assert_eq!(keeping(&mut fed), 0);
     fed.write("unread");
     fed.amend(|charter| charter.feeders.clear());
     fed.run(2_000);
     fed.write("after");
-    assert_eq!(kept_rows(&fed), 0);
+    assert_eq!(keeping(&mut fed), 0);
 }
 
 #[test]

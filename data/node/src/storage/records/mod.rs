@@ -3,22 +3,23 @@
 //! Each entry's records are one row, filed under the beat that was open when it was applied. The rows and the [`Ledger`] are
 //! part of each checkpoint, and a replay files again what came after. So after a crash they fit the copies' data.
 
+mod rows;
+
 use std::collections::BTreeMap;
 
-use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
+use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::feed::{Beat, BySpan, Pulse, Stamp};
 use countersign_types::wire::Packed;
 use countersign_types::wire::feed::{AskRows, Place, Row, Stretch};
 use countersign_types::wire::write::InPlace;
-use countersign_types::{Bytes, Span, codec, keys};
+use countersign_types::{Span, codec, keys};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::*;
 use crate::work::background::Task;
 
-/// Set these apart from the other series of [`Space::Kept`].
-const ROWS: u8 = 0xf0;
-const LEDGER_KEY: &[u8] = &[0xf1];
+/// It follows the series of [`rows`].
+const LEDGER_KEY: &[u8] = &[0xf2];
 
 #[derive(Default, Serialize, Deserialize)]
 struct Ledger {
@@ -30,6 +31,7 @@ struct Ledger {
     ended: Vec<(Beat, Stretch)>,
     /// What is filed under each beat.
     bytes: BTreeMap<Beat, u64>,
+    filed: rows::Filed,
 }
 
 #[derive(Default)]
@@ -38,42 +40,33 @@ pub struct Records {
     ledger: Option<Ledger>,
     /// All that was filed through this beat is gone.
     released: Beat,
+    most_memory_bytes: usize,
 }
 
-fn write_key(beat: Beat, stamp: Stamp, home: &[u8], key: &mut Vec<u8>) {
-    key.push(ROWS);
-    key.extend_from_slice([beat, stamp.beat, stamp.count].map(u64::to_be_bytes).as_flattened());
-    key.extend_from_slice(home);
-}
-
-fn key(beat: Beat, stamp: Stamp, home: &[u8]) -> Bytes {
-    codec::with_buffer(|key| {
-        write_key(beat, stamp, home, key);
-        key[..].into()
-    })
-}
-
-fn read_key(key: &[u8]) -> Option<(Beat, Stamp, &[u8])> {
-    let (numbers, home) = key.get(1..)?.split_first_chunk::<24>()?;
-    let [filed, beat, count] = std::array::from_fn(|at| u64::from_be_bytes(numbers.as_chunks().0[at]));
-    Some((filed, Stamp { beat, count }, home))
+fn all_keys() -> Span {
+    Span { start: [rows::ROWS][..].into(), end: Some(keys::successor(LEDGER_KEY)) }
 }
 
 impl Records {
     /// Also returns the pulse that was saved with them. Damage to any of them ends them all.
-    pub fn open(store: &mut dyn Store, damage: &[(Space, Span)]) -> Result<(Self, Option<Pulse>), DiskError> {
+    pub fn open(
+        store: &mut dyn Store,
+        damage: &[(Space, Span)],
+        most_memory_bytes: usize,
+    ) -> Result<(Self, Option<Pulse>), DiskError> {
         let saved = store.get(Space::Kept, LEDGER_KEY)?.and_then(|row| codec::decode(&row).ok());
         let (ledger, released, pulse) = saved.unwrap_or_default();
-        let mut records = Self { ledger, released };
-        let own = Span { start: [ROWS][..].into(), end: Some(keys::successor(LEDGER_KEY)) };
-        if damage.iter().any(|(space, span)| *space == Space::Kept && span.overlaps(&own)) {
+        let mut records = Self { ledger, released, most_memory_bytes };
+        if damage.iter().any(|(space, span)| *space == Space::Kept && span.overlaps(&all_keys())) {
             records.stop(store);
         }
+        records.ledger.iter_mut().try_for_each(|it| it.filed.load(store))?;
         Ok((records, pulse))
     }
 
     /// For the checkpoint that is about to begin.
-    pub fn save(&self, pulse: Option<&Pulse>, store: &mut dyn Store) {
+    pub fn save(&mut self, pulse: Option<&Pulse>, store: &mut dyn Store) {
+        self.ledger.iter_mut().for_each(|it| it.filed.save(store));
         if self.is_on() || pulse.is_some() {
             store.write(Space::Kept, LEDGER_KEY, Some(&codec::encode(&(&self.ledger, self.released, pulse))));
         }
@@ -97,19 +90,20 @@ impl Records {
 
     pub fn stop(&mut self, store: &mut dyn Store) {
         self.ledger = None;
-        store.delete_span(Space::Kept, &Span::prefixed(&[ROWS]));
-        store.write(Space::Kept, LEDGER_KEY, None);
+        store.delete_span(Space::Kept, &all_keys());
     }
 
     #[inline]
     pub fn file(&mut self, open: Beat, (stamp, home): (Stamp, &[u8]), tape: &[u8], store: &mut dyn Store) {
         let Some(ledger) = &mut self.ledger else { return };
         let beat = open.max(stamp.beat).max(self.released + 1);
-        codec::with_buffer(|key| {
-            write_key(beat, stamp, home, key);
-            *ledger.bytes.entry(beat).or_default() += (key.len() + tape.len()) as u64;
-            store.write(Space::Kept, key, Some(tape));
-        });
+        *ledger.bytes.entry(beat).or_default() += (size_of::<Place>() + home.len() + tape.len()) as u64;
+        ledger.filed.add(
+            beat,
+            &Row::<InPlace> { stamp, home: home.into(), tape: tape.into() },
+            self.most_memory_bytes,
+            store,
+        );
     }
 
     /// A copy that has applied `through` is about to leave, or to take other rows in place of its own.
@@ -131,9 +125,12 @@ impl Records {
         ledger.ended.retain(|(beat, _)| *beat > through);
         let mut gone = ledger.bytes.extract_if(..=through, |_, _| true).map(|(beat, _)| beat);
         if let Some(first) = gone.by_ref().min() {
-            let [start, end] = [first, through + 1].map(|beat| key(beat, Stamp::default(), &[]));
-            store.delete_span(Space::Kept, &Span { start, end: Some(end) });
+            ledger.filed.release(first, through, store);
         }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.ledger.as_ref().map_or(0, |it| it.filed.memory_bytes)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -157,67 +154,12 @@ impl Records {
     }
 
     /// Reads a page, and the last place that it covers if there may be more.
-    pub fn read(&self, ask: Box<AskRows>) -> Task<(Packed<Row>, Option<Place>)> {
-        let filed = self.ledger.iter().flat_map(|it| it.bytes.keys().copied());
-        let beats = Vec::from_iter(filed.filter(|&beat| beat > ask.filed_after));
-        Task::new(Queue::Listing, move |rows| read_page(&ask, &beats, rows))
+    pub fn read(&mut self, ask: Box<AskRows>) -> Task<(Packed<Row>, Option<Place>)> {
+        self.ledger.as_mut().unwrap_or(&mut Ledger::default()).filed.read(ask)
     }
 }
 
 fn stretches<'a>(since: &'a BySpan<Stamp>, span: &'a Span, through: Stamp) -> impl Iterator<Item = Stretch> {
     let kept = since.parts(span).filter(move |(_, after)| *after < through);
     kept.map(move |(span, after)| Stretch { span, after, through })
-}
-
-/// An entry that is applied late lies under a later beat than its stamp's, so the page draws on several.
-fn read_page(
-    ask: &AskRows,
-    beats: &[Beat],
-    rows: &mut dyn Rows,
-) -> Result<(Packed<Row>, Option<Place>), DiskError> {
-    let most_bytes = (ask.page_bytes as usize).min(MAX_FEED_PAGE_BYTES);
-    let (mut page, mut last) = (Packed::<Row>::default(), None::<Place>);
-    for &beat in beats {
-        let past = |(stamp, home): &Place| keys::successor(&key(beat, *stamp, home));
-        let end = last
-            .as_ref()
-            .map_or_else(|| key(beat, Stamp::start_of(ask.through.saturating_add(1)), &[]), past);
-        let (span, mut more) = (Span { start: past(&ask.after), end: Some(end) }, Packed::<Row>::default());
-        if span.is_empty() {
-            continue;
-        }
-        rows.scan(Space::Kept, &span, false, &mut |key, tape| {
-            let Some(((_, stamp, home), tape)) = read_key(key).zip(tape) else { return true };
-            if ask.share.holds(stamp, home) {
-                more.push(&Row::<InPlace> { stamp, home: home.into(), tape: tape.into() });
-            }
-            let has_room = more.bytes().len() < most_bytes;
-            last = if has_room { last.take() } else { Some((stamp, home.into())) };
-            has_room
-        })?;
-        page = match page.is_empty() {
-            true => more,
-            false if more.is_empty() => page,
-            false => merge([&page, &more], most_bytes, &mut last),
-        };
-    }
-    Ok((page, last))
-}
-
-/// Leaves out the rows beyond `last`, and lowers that if the rest is too large.
-fn merge(pages: [&Packed<Row>; 2], most_bytes: usize, last: &mut Option<Place>) -> Packed<Row> {
-    let mut rows = Vec::from_iter(pages.into_iter().flat_map(|it| it.views::<Row<InPlace>>()));
-    rows.retain(|(row, _)| {
-        last.as_ref().is_none_or(|(stamp, home)| (row.stamp, &row.home[..]) <= (*stamp, home))
-    });
-    rows.sort_by_key(|(row, _)| (row.stamp, row.home));
-    let mut page = Packed::with_capacity(pages.iter().map(|it| it.bytes().len()).sum());
-    for (row, bytes) in rows {
-        page.extend_encoded(bytes);
-        if page.bytes().len() >= most_bytes {
-            *last = Some((row.stamp, row.home[..].into()));
-            break;
-        }
-    }
-    page
 }
