@@ -3,8 +3,7 @@
 Trigger: a drain whose destination gets about 1% of a core (it is paused and resumed in turns), under
 pipelined INCRs.
 Expected: the leader slows the writers until the new copy has caught up. CONTROL=1 has no writers, and takes
-seconds. Happens: the copy has its image in 2 s, and comes to vote after 60 to 100 s. The leader then hands over,
-and the next one lets the writers get ahead again. The move is still open after 100 s.
+seconds.
 """
 
 import os

@@ -34,12 +34,13 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c
     if os.environ.get("WHERE") != "row":
         # The last filter lies just before the short index of sections.
         at = table.stat().st_size - int(os.environ.get("BACK", "800"))
+        # A node reads its filters as it starts, so only a sector that is bad by then is met by a lookup.
+        switch.touch()
     faulty = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
-    # A node reads its filters as it starts, so only a sector that is bad by then is met by a lookup.
-    switch.touch()
     for name in nodes:
         c.start(name, env=faulty if name == hit else None)
     until(lambda: not c.runs(hit) or waits(c, 2).returncode == 0, 30, "its start")
+    switch.touch()
     for key in [list(rows)[500], *list(rows)[::100]]:
         if c.runs(hit):
             patiently(c, 0, "GET", key)

@@ -1,12 +1,22 @@
 # Writers outrun a very slow new copy
 
-**Found by** the author of the pacing, and shown on real processes by the independent test of the core. **It is still open.**
+**Found by** the author of the pacing, and shown on real processes by the independent test of the core.
 
-**How it shows.** A move's destination has about 1% of a core, and clients write flat out. It gets its image, never catches up with the log, and is in the end called stalled.
+**How it showed.** A move's destination has about 1% of a core, and clients write flat out. It got its image in 2 s, and the move was still open after 100 s.
 
-**Cause.** A leader holds writers to half the pace of a copy that replays at least half a slice, 512 KiB, each second. Beside a slower one they keep 30 ms of every 250, and after 3 s without progress all of their time.
+**Why it stayed open.** The leader has only the copy's word for its pace, so whatever rate a slow copy may impose, a lying one may too. We first kept a floor for writers, and later gave that up for a ration of half the copy's rate.
 
-**Why it stays.** The leader has only the copy's word for its pace. Whatever rate we let a slow copy impose, a lying or dying follower can impose for as long as it likes, so a repair that always ends means a range that one follower can stop.
-We worked through a floor in bytes in place of the free time, and did not build it. At the 256 KiB a second that a liar can impose today, it helps no copy that is not helped already. A lower one only moves the bound.
+**Causes that were left.**
 
-**Tests.** `images::known_issue_writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice`, among the node's scenarios, and the script of this name.
+1. Only the leader knew the copy's pace, and a drain's leader hands over before the last step. The next one began anew, with 10 s before any ration. Now every voter follows the pace, and the copy goes on reporting it until its move has ended.
+2. The copy weighed a second image against the entries that were left. Writers go on at half its pace, so those count twice.
+3. A ration that began with a second image was counted from the start of the last lap. Writers then owed all that they had written since, and **no write succeeded until the image was done.**
+4. Held writes are served oldest first, so a ration can go to writes whose routers have given up. Those are now refused. This was our first guess at cause 3, and no test shows it by itself.
+
+With the first mend alone the script's move ended after 50 and 61 s.
+
+**Why the tests missed it.** Three planted bugs of the ration passed them. A second image came within one tick and ended each test, so no ration ever lasted. A second image now takes 12 s, the tests bound the writers' rate, and some write must succeed in every 10 s.
+
+**What remains.** A write that waits past its router's deadline ends `UNKNOWN`, though it never ran. We tried refusing it after 1.5 s. A sealed write must then be cancelled through the log, so a refusal costs the slow copy an entry as the write would have, and some still ended `UNKNOWN`. It would take routers that seal no more writes than the ration admits.
+
+**Tests.** `images::writers_do_not_outrun_*` and `known_issue_a_rationed_write_succeeds_or_is_plainly_refused` among the node's scenarios, and the script of this name.

@@ -11,11 +11,10 @@ use countersign_types::wire::client::Outcome;
 use super::state::State;
 use crate::env::Env;
 use crate::scrub::disputes::Disputes;
-use crate::transfer::pace::Pace;
 
 /// What a copy is asked to do.
 #[derive(Clone, Copy)]
-pub enum Service<'a> {
+pub enum Service {
     /// As a follower, answer a read, so that the router can check the leader's answer.
     Opinion,
     /// As the leader, answer a read without the log.
@@ -23,7 +22,7 @@ pub enum Service<'a> {
     /// Log a request that leaves the data as it is.
     Entry,
     /// Log a request that changes the data, at the pace that a copy which is catching up can follow.
-    Change(Option<&'a Pace>),
+    Change,
     /// Log an entry of the leader's own, such as a tick of the range's clock.
     Upkeep,
 }
@@ -49,7 +48,7 @@ impl State {
             }
             Service::Claim => may_claim() && may_answer(),
             Service::Entry => may_log_request(),
-            Service::Change(pace) => may_log_request() && !holds_changes(self, pace, env),
+            Service::Change => may_log_request() && !holds_changes(self, env),
             Service::Upkeep => may_log() && self.is_settled() && self.raft.hears_majority(env),
         }
     }
@@ -61,8 +60,9 @@ impl State {
 
 /// Whether changes to the data wait a moment, for a snapshot's cut or for a copy that is catching up. No message need
 /// end such a wait, so the leader must look again at its next tick.
-pub fn holds_changes(copy: &State, pace: Option<&Pace>, env: &Env) -> bool {
-    env.local.cuts.is_pausing(env.now()) || pace.is_some_and(|pace| pace.holds_writes(copy, env))
+pub fn holds_changes(copy: &State, env: &Env) -> bool {
+    env.local.cuts.is_pausing(env.now())
+        || copy.pace.as_ref().is_some_and(|pace| pace.holds_writes(copy, env))
 }
 
 /// Whether [`refusal`] is `None` for every command. Only a leader has `disputes`.

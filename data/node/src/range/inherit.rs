@@ -90,6 +90,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         has_let_another_begin: false,
         clock_seen: parent.clock_seen,
         ticks: None,
+        pace: None,
         upgraded_at_ms: parent.upgraded_at_ms,
     }
 }
@@ -112,6 +113,7 @@ pub fn merge(
         ahead,
         // These are about the lower range's log, which goes on.
         raft: _,
+        pace: _,
         consistent_at: _,
         is_unchecked: _,
         accused_at: _,
@@ -239,6 +241,7 @@ pub fn rebuild(
             clock_seen: _,
             ticks: _,
             upgraded_at_ms: _,
+            pace: _,
         } = source;
         summary.sessions.absorb(&sessions.whole(store)?);
         summary.history.forgot_below = summary.history.forgot_below.max(history.forgot_below);
@@ -272,6 +275,8 @@ pub fn image(copy: &mut State, imaged: Summary, is_checked: bool, env: &Env, out
         upgraded_at_ms,
         // The checker empties it while the copy is not whole.
         ahead: _,
+        // It lapses by itself.
+        pace: _,
         // It counts only at the version and the time that it names.
         ticks: _,
         // These are about the node's own store and its own word.

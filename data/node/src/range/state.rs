@@ -23,6 +23,7 @@ use super::shed::ShedWrites;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
+use crate::transfer::pace::Pace;
 use crate::work::scheduler::Duty;
 
 /// Raft takes a membership entry only with this, which only the check of a warrant and its consents can make.
@@ -57,6 +58,8 @@ pub struct State {
     pub ticks: Option<Ticks>,
     /// Its clock when release 0.3.0 stopped, if this is its node's first start since.
     pub upgraded_at_ms: Option<Millis>,
+    /// How another copy is getting on with its image, and with the entries after it.
+    pub pace: Option<Box<Pace>>,
 }
 
 /// The copy has applied every tick from `since_ms` up to `reached`, in one version, and none was larger than
@@ -87,6 +90,7 @@ impl State {
             clock_seen: None,
             ticks: None,
             upgraded_at_ms: None,
+            pace: None,
         }
     }
 

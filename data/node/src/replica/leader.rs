@@ -28,7 +28,6 @@ use crate::range::writes::{self, Attempt, Writes};
 use crate::scrub::disputes::Disputes;
 use crate::scrub::results::Results;
 use crate::split::Splits;
-use crate::transfer::pace::Pace;
 use crate::trust::clock::{self, Ticker};
 use crate::work::budget::{Blocked, Class};
 use crate::work::scheduler::Duty;
@@ -55,7 +54,6 @@ pub struct Leader {
     opener: Opener,
     pub sweeper: Box<Sweeper>,
     leadership: Leadership,
-    pub pace: Option<Pace>,
     /// As the copy's comparison last said: a quorum of the others have got other results, or any has.
     pub is_outvoted: bool,
     pub is_comparing: bool,
@@ -80,7 +78,6 @@ impl Leader {
             opener: Opener::default(),
             sweeper: Box::default(),
             leadership: Leadership::new(turn.env.now()),
-            pace: None,
             is_outvoted: false,
             is_comparing: false,
         }
@@ -137,9 +134,7 @@ impl Leader {
             return Ok(Served::Refused(Outcome::NotLeader(None)));
         }
         let changes_data = call.command.changes_data();
-        if !copy
-            .may_serve(if changes_data { Service::Change(self.pace.as_ref()) } else { Service::Entry }, env)
-        {
+        if !copy.may_serve(if changes_data { Service::Change } else { Service::Entry }, env) {
             return Ok(Served::Wait);
         }
         if let Some(refusal) = gate::refusal(copy, Some(&self.disputes), &call.command) {

@@ -107,10 +107,12 @@ impl Replica {
         let (Self { state: copy, images, comparison, leader, .. }, env) = (self, turn.env);
         match note {
             ImageNote::Hold(hold) => {
-                if let Some(leader) = leader.as_mut().filter(|_| !hold.is_check) {
-                    leader.driver.note_pulled(copy, from, hold.pulled_bytes, env);
+                if !hold.is_check {
+                    leader
+                        .iter_mut()
+                        .for_each(|it| it.driver.note_pulled(copy, from, hold.pulled_bytes, env));
                     let is_hashing = images.source.offer(from, hold.nonce) == Offer::Hashing;
-                    Pace::note_image(&mut leader.pace, copy, (from.node, hold), is_hashing, env);
+                    Pace::note_image(copy, (from.node, hold), is_hashing, env);
                 }
                 images.handle_hold(copy, from, hold, turn)
             }
@@ -132,8 +134,8 @@ impl Replica {
                 images.handle_hash(copy, (from, nonce), (number, hash), turn)
             }
             ImageNote::Release { nonce, replayed } => {
-                if let Some(leader) = leader
-                    && Pace::note(&mut leader.pace, copy, from.node, replayed, env)
+                if Pace::note(copy, from.node, replayed, env)
+                    && let Some(leader) = leader
                 {
                     leader.driver.credit(copy, from, env);
                 }

@@ -17,6 +17,7 @@ use crate::range::call::Call;
 use crate::range::gate::{self, Service};
 use crate::range::owed;
 use crate::range::query::{self, Query, Read};
+use crate::transfer::pace;
 use crate::work::scheduler::Duty;
 
 impl Replica {
@@ -119,9 +120,12 @@ impl Replica {
         let (env, copy) = (turn.env, &self.state);
         let is_paused =
             || copy.raft.leads() && !copy.may_serve(Service::Entry, env) && copy.raft.expects_majority(env);
-        if self.leader.as_ref().is_some_and(|leader| gate::holds_changes(copy, leader.pace.as_ref(), env)) {
+        if self.leader.is_some() && gate::holds_changes(copy, env) {
             turn.out.need(Duty::Tick);
         } else if !copy.raft.is_candidate() && !is_paused() {
+            if copy.pace.is_some() {
+                pace::refuse_abandoned(&mut self.waiting, turn.out);
+            }
             self.release_waiting(turn);
         }
     }

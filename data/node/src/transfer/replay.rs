@@ -34,13 +34,14 @@ impl Replay {
     }
 
     /// Writers can leave a very slow copy far more to replay than the range holds. It gives up if the rest would take
-    /// longer than its image and its replay have so far. The leader rations them during the second image.
+    /// longer than its image and its replay have so far. The rest counts twice, since writers go on at half its pace.
+    /// The leader rations them during the second image.
     pub fn is_slower_than_an_image(&self, commit: Index, now: Millis) -> bool {
         let (done, left) = (self.told.0.saturating_sub(self.from), commit.saturating_sub(self.told.0));
         let (replay_ms, all_ms) = (now - self.began_at, now - self.asked_at);
         replay_ms >= 3 * LAP_MS
             && done > 0
-            && u128::from(left) * u128::from(replay_ms) > u128::from(done) * u128::from(all_ms)
+            && 2 * u128::from(left) * u128::from(replay_ms) > u128::from(done) * u128::from(all_ms)
     }
 }
 

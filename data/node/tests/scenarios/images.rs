@@ -10,10 +10,12 @@ use countersign_types::restore::{Closed, Stage};
 use countersign_types::sessions::Ticket;
 use countersign_types::starts::Between;
 use countersign_types::wire::image::Piece;
+use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage, Summary};
 use countersign_types::{Bytes, Message, Millis, ProcessId, Role, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
+use crate::stalls::has_note;
 
 /// The key `n` holds 1, and the last voter is cut off and behind all the entries that are kept.
 fn with_a_laggard() -> (Cluster, [ProcessId; 3]) {
@@ -390,28 +392,72 @@ fn a_manifest_covers_the_keys_that_a_restore_has_closed() {
 
 #[test]
 fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
-    replay_under_load(20, 3_000, |result, waited_ms| result.is_ok() && waited_ms < 2_000);
+    let pace = Pace { slice_ticks: 20, holds_from: 100, ends_by: 3_000, hands_over: false };
+    replay_under_load(pace, |result, waited_ms| result.is_ok() && waited_ms < 2_000);
 }
 
 /// It gains steadily, but from so far behind that it turns to a second image.
 #[test]
 fn writers_do_not_outrun_a_copy_again_during_its_second_image() {
-    replay_under_load(45, 2_000, |_, waited_ms| waited_ms <= 4_500);
+    let pace = Pace { slice_ticks: 45, holds_from: 750, ends_by: 2_000, hands_over: false };
+    replay_under_load(pace, is_in_time);
+    replay_under_load(Pace { slice_ticks: 35, ..pace }, is_in_time);
 }
 
 /// It replays 8 writes a second, so it can gain only if the 16 that are open wait for over 2 s.
 #[test]
 fn writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice() {
-    replay_under_load(200, 4_000, |_, waited_ms| waited_ms <= 4_500);
+    let pace = Pace { slice_ticks: 200, holds_from: 1_050, ends_by: 4_000, hands_over: false };
+    replay_under_load(pace, is_in_time);
 }
 
-/// The laggard gets a slice of 1 MiB once in this many ticks of 20 ms. Writers could fill one in two.
-fn replay_under_load(
-    slice_ticks: usize,
-    most_ticks: usize,
-    is_fine: fn(&Result<Reply, Failure>, Millis) -> bool,
-) {
-    let (mut cluster, [.., slow]) = with_a_laggard();
+/// They are rationed after two laps, which is before the copy turns to a second image.
+#[test]
+fn writers_do_not_outrun_a_copy_again_under_the_next_leader() {
+    let pace = Pace { slice_ticks: 130, holds_from: 680, ends_by: 4_000, hands_over: true };
+    replay_under_load(pace, is_in_time);
+}
+
+/// The leader holds the write past its router's deadline, so the router cannot tell that it did not run.
+#[test]
+#[should_panic = "Err(Unknown)"]
+fn known_issue_a_rationed_write_succeeds_or_is_plainly_refused() {
+    let pace = Pace { slice_ticks: 200, holds_from: 1_050, ends_by: 4_000, hands_over: false };
+    replay_under_load(pace, |result, _| result.as_ref().err().is_none_or(Failure::is_transient));
+}
+
+/// In ticks of 20 ms.
+#[derive(Clone, Copy)]
+struct Pace {
+    /// The laggard gets a slice of 32 writes this often. Writers could fill one in two ticks.
+    slice_ticks: u64,
+    /// From then on they must write no faster than that.
+    holds_from: u64,
+    ends_by: u64,
+    /// From then on the leader hands over each second, and gets the lead back at once.
+    hands_over: bool,
+}
+
+fn is_in_time(_: &Result<Reply, Failure>, waited_ms: Millis) -> bool {
+    waited_ms <= 4_500
+}
+
+/// Sends one of the leader's notes again, as a request to succeed it.
+fn hand_over(cluster: &mut Cluster, note: &Sent, leader: ProcessId) {
+    let (mut sent, term) = (note.clone(), cluster.copy(leader, FIRST).unwrap().term);
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut sent.message else { unreachable!() };
+    *notes = notes
+        .iter()
+        .take(1)
+        .map(|note| Note { term, body: Body::Raft(RaftMessage::TimeoutNow), ..note })
+        .collect();
+    cluster.deliver_again(&[sent]);
+}
+
+/// A second image takes 12 s.
+fn replay_under_load(pace: Pace, is_fine: fn(&Result<Reply, Failure>, Millis) -> bool) {
+    let (mut cluster, [leader, other, slow]) = with_a_laggard();
+    let applied = |cluster: &Cluster, node| cluster.copy(node, FIRST).unwrap().applied.index;
     let is_slice = |sent: &Sent| match &sent.message {
         Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
             notes.iter().any(|note| matches!(note.body, Body::Missed { .. }))
@@ -422,25 +468,46 @@ fn replay_under_load(
     cluster.lose(is_piece);
     cluster.run_until("a piece was sent", |cluster| cluster.lost.iter().any(is_piece));
     cluster.lose(move |sent| is_piece(sent) || is_slice(sent));
-    for tick in 1..most_ticks {
+    let is_note = |sent: &&Sent| (sent.from.id, sent.to) == (leader, other) && has_note(sent, |_| true);
+    let note = cluster.history.iter().rfind(is_note).unwrap().clone();
+    let (mut succeeded_at, mut held_from, mut second_image_at) = (cluster.now_ms(), 0, None);
+    for tick in 1..pace.ends_by {
         while let Some(result) = cluster.poll_result(0) {
             let waited_ms = cluster.now_ms() - open.remove(0);
             assert!(is_fine(&result, waited_ms), "{result:?} after {waited_ms} ms");
+            succeeded_at = if result.is_ok() { cluster.now_ms() } else { succeeded_at };
         }
+        assert!(
+            cluster.now_ms() - succeeded_at < 10_000,
+            "no write succeeded in the 10 s before tick {tick}"
+        );
         while open.len() < 16 {
             cluster.submit(0, Op::Set { key: bytes("bulk"), value: value.clone() });
             open.push(cluster.now_ms());
         }
         cluster.run(20);
+        if pace.hands_over && tick > pace.holds_from && tick % 50 == 0 {
+            hand_over(&mut cluster, &note, leader);
+        }
         cluster.history.clear();
-        if tick % slice_ticks == 0 {
-            let late = std::mem::take(&mut cluster.lost);
+        match tick.checked_sub(pace.holds_from) {
+            None => held_from = applied(&cluster, leader),
+            Some(ticks) => {
+                let written = applied(&cluster, leader) - held_from;
+                assert!(written <= 32 + 32 * ticks / pace.slice_ticks, "{written} writes in {ticks} ticks");
+            }
+        }
+        if tick % pace.slice_ticks == 0 {
+            let mut late = std::mem::take(&mut cluster.lost);
+            if tick > 500 && late.iter().any(is_piece) && tick < *second_image_at.get_or_insert(tick + 600) {
+                cluster.lost.extend(late.extract_if(.., |sent| is_piece(sent)));
+            }
             cluster.deliver_again(&late);
-            let applied = cluster.voters().map(|node| cluster.copy(node, FIRST).unwrap().applied.index);
-            if cluster.copy(slow, FIRST).unwrap().applied.index + 32 >= applied[0] {
-                return assert!(tick > slice_ticks);
+            if applied(&cluster, slow) + 32 >= applied(&cluster, leader) {
+                assert_eq!(cluster.copy(other, FIRST).unwrap().term > 1, pace.hands_over);
+                return assert!(tick > pace.slice_ticks);
             }
         }
     }
-    panic!("it was outrun for {most_ticks} ticks");
+    panic!("it was outrun for {} ticks", pace.ends_by);
 }

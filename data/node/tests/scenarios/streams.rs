@@ -54,6 +54,7 @@ fn no_piece_is_written_before_the_other_voter_has_sent_its_hash() {
     };
     *theirs = notes.clone();
     cluster.deliver_again(&[own]);
+    cluster.run(100);
     assert_eq!(rows(&cluster, spare), first);
 
     let begun_at = cluster.copy(spare, FIRST).unwrap().imaged_at;
