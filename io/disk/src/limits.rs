@@ -135,6 +135,15 @@ pub const REST_EVERY_BYTES: u64 = 512 << 10;
 pub const REST_PER_WORK: u32 = 3;
 /// One slow sync must not be paid for several times over.
 pub const REST_MAX: Duration = Duration::from_millis(20);
+/// A thread of the [idle class](crate::idle) starves if it wants a core at two looks in a row, and has run for less than
+/// this between them. A thread that waits for its lock thus waits for three looks at most.
+pub const IDLE_WATCH_EVERY: Duration = Duration::from_millis(15);
+pub const IDLE_LEAST_RUN: Duration = Duration::from_micros(500);
+/// The class is then closed for a time, which doubles while threads go on starving.
+pub const IDLE_CLOSED_LEAST: Duration = Duration::from_millis(60);
+pub const IDLE_CLOSED_MOST: Duration = Duration::from_secs(4);
+/// Sorting a buffer of this size takes about a millisecond.
+pub const LONG_SORT_BYTES: u64 = 4 << 20;
 /// A table reaches the disk this much at a time, since one large sync would hold up the log's.
 pub const DISK_BYTES: usize = 512 << 10;
 

@@ -17,7 +17,7 @@ use super::hollow::cut_hollows;
 use super::manifest::SPACES;
 use super::merge::Merged;
 use super::plan;
-use super::rest::Rest;
+use super::rest::{Haste, Rest};
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::sieves::Sieves;
@@ -208,12 +208,12 @@ fn step(
     Ok((next.map(|next| Merge { next, ..merge }), removed_runs))
 }
 
-/// Whether writers have gained a table on the merge since it began, or are waiting for the space.
+/// Whether writers have gained a table on the merge since it began.
 fn is_behind(shared: &Shared, space: Space, merge: &Merge) -> bool {
     let version = shared.version();
     let runs = &version.spaces[space as usize];
     let newer = runs[merge.runs.end..].iter().flat_map(|run| &run.0);
-    newer.map(|piece| piece.table.facts.bytes).sum::<u64>() >= shared.table_bytes || shared.is_awaited(space)
+    newer.map(|piece| piece.table.facts.bytes).sum::<u64>() >= shared.table_bytes
 }
 
 /// Writes the next slice of a merge, and returns it with the key that follows it.
@@ -273,7 +273,9 @@ fn merge_slice(
             writer.add(entry)?;
         }
         rows += 1;
-        rest.take_if_due(writer.written_bytes, || is_overdue || is_behind(shared, space, merge));
+        rest.take_if_due(writer.written_bytes, || {
+            Haste::of(is_overdue || is_behind(shared, space, merge), shared.is_awaited(space))
+        });
     }
     Ok((writer.keep()?, None))
 }

@@ -21,6 +21,7 @@ use super::moment::{Held, Moment};
 use super::recent::Recent;
 use super::shared::Shared;
 use super::tails::Gathered;
+use crate::idle::Idling;
 use crate::limits::*;
 use crate::queue::WorkQueue;
 use crate::threads::lock;
@@ -273,7 +274,9 @@ fn run(
                 pulse,
                 stop,
             };
+            let idling = (queue == Queue::Comparison).then(Idling::begin);
             let result = job(&mut reader);
+            drop(idling);
             if reader.tombstones >= MANY_TOMBSTONES {
                 shared.met_tombstones.store(true, Ordering::Relaxed);
             }
