@@ -116,6 +116,11 @@ pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
     whole + one[whole..].iter().zip(&other[whole..]).take_while(|(one, other)| one == other).count()
 }
 
+/// The shortest start for a block whose first key has `shared` bytes in common with the key before it.
+pub fn start(key: &[u8], shared: usize) -> Vec<u8> {
+    key[..key.len().min(shared + 1)].to_vec()
+}
+
 /// `shared` counts the leading bytes that `key` has in common with the one before it in the block.
 pub fn push_row(contents: &mut Vec<u8>, shared: usize, key: &[u8], value: Option<&[u8]>) {
     let lengths = (shared, key.len() - shared, value.map_or(0, |value| value.len() + 1));

@@ -9,6 +9,7 @@ use super::super::sample::Sample;
 use super::block;
 use super::index::{Index, Section};
 use super::output::Output;
+use super::small::SmallRows;
 use super::{Entry, Facts, Format, Reader, Sieve, Table, Tables, file_name, filter};
 use crate::encryption::{Cipher, Keying};
 
@@ -46,7 +47,9 @@ pub struct Builder<'a> {
     blocks: Vec<(Vec<u8>, u32)>,
     starts_bytes: usize,
     hashes: Vec<u64>,
+    small: SmallRows,
     sections: Vec<Ended>,
+    smalls: Vec<Option<SmallRows>>,
     tombstones: Sample,
 }
 
@@ -70,7 +73,9 @@ impl<'a> Builder<'a> {
             blocks: Vec::new(),
             starts_bytes: 0,
             hashes: Vec::new(),
+            small: SmallRows::default(),
             sections: Vec::new(),
+            smalls: Vec::new(),
             tombstones: Sample::default(),
         })
     }
@@ -92,8 +97,7 @@ impl<'a> Builder<'a> {
         }
         let mut shared = block::shared_bytes(&self.last_key, key);
         if self.block_rows == 0 {
-            // The shortest start that lies above the block before.
-            self.blocks.push((key[..key.len().min(shared + 1)].to_vec(), self.output.end));
+            self.blocks.push((block::start(key, shared), self.output.end));
             self.starts_bytes += shared;
             shared = 0;
         }
@@ -101,8 +105,15 @@ impl<'a> Builder<'a> {
         self.block_rows += 1;
         // A listing within one tag then opens only the runs that have it.
         let is_new = |tag: &&[u8]| self.hashes.is_empty() || !self.last_key.starts_with(tag);
-        let tag = (self.facts.space == Space::Data).then(|| keys::tag(key)).flatten().filter(is_new);
-        self.hashes.extend(tag.map(filter::hash));
+        if self.facts.space == Space::Data {
+            let tag = keys::tag(key).filter(is_new);
+            self.hashes.extend(tag.map(filter::hash));
+            self.small.add(
+                (key, entry.value.as_deref()),
+                self.hashes.len(),
+                self.block_bytes / ROW_BYTES_MIN,
+            );
+        }
         self.hashes.push(filter::hash(key));
         key.clone_into(&mut self.last_key);
         if self.facts.rows == 0 {
@@ -132,6 +143,7 @@ impl<'a> Builder<'a> {
     }
 
     fn end_section(&mut self) {
+        self.smalls.push(mem::take(&mut self.small).end(&mut self.hashes));
         let (index, filter) = (codec::encode(&Index::new(&self.blocks)), filter::build(&self.hashes));
         let start = mem::take(&mut self.blocks[0].0);
         self.sections.push(Ended { start, rows_end: self.output.end, index, filter });
@@ -148,6 +160,11 @@ impl<'a> Builder<'a> {
         }
         let sieve = Sieve::new(1, &Vec::from_iter(self.sections.iter().map(|section| &section.filter)));
         let Self { mut output, mut facts, cipher, .. } = self;
+        let write =
+            |small: Option<SmallRows>| small.map(|it| it.write(&mut output, cipher.as_ref())).transpose();
+        let mut smalls = self.smalls.into_iter().map(write).collect::<io::Result<Vec<_>>>()?;
+        smalls.truncate(smalls.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+        smalls.shrink_to_fit();
         let write = |Ended { start, rows_end, index, filter }| {
             let mut add = |mut contents: Vec<u8>| {
                 let at = output.end;
@@ -158,12 +175,12 @@ impl<'a> Builder<'a> {
         };
         let sections = Index::new(&self.sections.into_iter().map(write).collect::<io::Result<Vec<_>>>()?);
         facts.format = Format::Tagged { sections_at: output.end, keying: facts.keying(), sweep };
-        output.add(&mut codec::encode(&sections), cipher.as_ref(), false)?;
+        output.add(&mut codec::encode(&(&sections, &smalls)), cipher.as_ref(), false)?;
         output.append(&facts.trailer())?;
         facts.file_bytes = output.finish()?.into();
         self.tables.reading_as(&facts, None).file()?;
         facts.last = self.last_key.into();
-        let table = Table::new(facts, self.tombstones, Reader::Current(sections), cipher);
+        let table = Table::new(facts, self.tombstones, (Reader::Current(sections), smalls), cipher);
         table.hold(Some(sieve));
         Ok(table)
     }

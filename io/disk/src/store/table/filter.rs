@@ -12,6 +12,11 @@ pub fn hash(key: &[u8]) -> u64 {
     xxh3_64(key)
 }
 
+/// A row that has a [dense copy](super::small) is in its filter under this hash instead. That has other bits in the same line.
+pub fn of_small_row(hash: u64) -> u64 {
+    hash ^ 0x5bd1_e995
+}
+
 /// The hash's upper half picks it.
 fn line(hash: u64, filter_bytes: usize) -> usize {
     (((hash >> 32) * (filter_bytes / LINE_BYTES) as u64) >> 32) as usize

@@ -1,7 +1,7 @@
 //! Sorted, immutable files.
 //!
 //! ```text
-//! blocks of rows | each section's index of blocks, and its filter | the index of sections | if encrypted, its keying
+//! blocks of rows | copies of small rows | each section's index of blocks, and its filter | the index of sections | if encrypted, its keying
 //! ```
 //!
 //! The manifest says where the index of sections begins, and it stays in memory. So finding a row takes two searches and a
@@ -16,6 +16,7 @@ mod index;
 mod output;
 mod reading;
 mod released;
+mod small;
 mod warmth;
 
 use std::io::{self, ErrorKind};
@@ -42,6 +43,7 @@ pub use filter::Sieve;
 use index::{Index, Section};
 use reading::Reading;
 pub use released::ReleasedFacts;
+use warmth::Warmth;
 
 /// Small blocks are the quickest to read, and large ones have the smallest index.
 const BLOCK_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 10;
@@ -113,7 +115,7 @@ enum Format {
     Plain {
         sections_at: u32,
     },
-    /// In [`Space::Data`] its filters also hold its keys' tags. It is encrypted if it has a keying.
+    /// In [`Space::Data`] its filters also hold its keys' tags, and it may have copies of [small] rows. It is encrypted if it has a keying.
     Tagged {
         sections_at: u32,
         keying: Option<Keying>,
@@ -131,6 +133,10 @@ impl Facts {
         if let Format::Tagged { sweep, .. } = self.format { sweep } else { 0 }
     }
 
+    fn has_tags(&self) -> bool {
+        self.space == Space::Data && matches!(self.format, Format::Tagged { .. })
+    }
+
     fn keying(&self) -> Option<Keying> {
         if let Format::Tagged { keying, .. } = self.format { keying } else { None }
     }
@@ -146,6 +152,8 @@ pub struct Table {
     /// Empty unless this process wrote the table.
     pub tombstones: Sample,
     reader: Reader,
+    /// The copy of each section's [small] rows, up to the last section that has one.
+    smalls: Vec<Option<Section>>,
     cipher: Option<Cipher>,
     /// What its filters and its indexes take in the file.
     pub filter_bytes: usize,
@@ -155,11 +163,25 @@ pub struct Table {
 }
 
 impl Table {
-    fn new(facts: Facts, tombstones: Sample, reader: Reader, cipher: Option<Cipher>) -> Self {
+    fn new(
+        facts: Facts,
+        tombstones: Sample,
+        (reader, smalls): (Reader, Vec<Option<Section>>),
+        cipher: Option<Cipher>,
+    ) -> Self {
         let sections = if let Reader::Current(sections) = &reader { &sections.places[..] } else { &[] };
         let filter_bytes = sections.iter().map(|it| (it.filter_end - it.filter_at) as usize).sum();
         let index_bytes = sections.iter().map(|it| (it.filter_at - it.index_at) as usize).sum();
-        Self { facts, tombstones, reader, cipher, filter_bytes, index_bytes, sieve: RwLock::default() }
+        Self {
+            facts,
+            tombstones,
+            reader,
+            smalls,
+            cipher,
+            filter_bytes,
+            index_bytes,
+            sieve: RwLock::default(),
+        }
     }
 
     fn sieve(&self) -> RwLockReadGuard<'_, Option<Sieve>> {
@@ -270,13 +292,13 @@ impl Tables {
         Self { minds_warmth: false, ..self.clone() }
     }
 
-    fn is_cold(&self) -> bool {
-        self.minds_warmth && self.caches.warmth.is_cold()
+    fn is_cold(&self, warmth: &Warmth) -> bool {
+        self.minds_warmth && warmth.is_cold()
     }
 
     /// Whether this handle reads no blocks for now, since most would have to come from the disk.
     pub fn expects_to_block(&self) -> bool {
-        !self.may_wait && self.is_cold()
+        !self.may_wait && self.is_cold(&self.caches.warmth)
     }
 
     /// Keeps an id from being given to a new table, even though its file may be missing.
@@ -341,23 +363,26 @@ impl Tables {
     }
 
     fn reading_as<'a>(&'a self, facts: &Facts, cipher: Option<&'a Cipher>) -> Reading<'a> {
-        Reading { tables: self, id: facts.id, cipher }
+        Reading { tables: self, id: facts.id, cipher, warmth: &self.caches.warmth }
     }
 
     pub fn open(&self, facts: &Facts) -> io::Result<Table> {
         let (name, cipher) = (file_name(facts.id), self.cipher(facts)?);
+        let (reading, end) = (self.reading_as(facts, cipher.as_ref()), facts.file_bytes as u32);
         let open = || match facts.format {
             _ if self.folder.metadata(&name)?.bytes != facts.file_bytes => {
                 Err(damaged("its length has changed"))
             }
             Format::Released(checks) => {
                 released::Table::open(self.folder.path(&name), facts, checks, &self.released)
-                    .map(Reader::Released)
+                    .map(|table| (Reader::Released(table), Vec::new()))
             }
-            Format::Plain { sections_at } | Format::Tagged { sections_at, .. } => self
-                .reading_as(facts, cipher.as_ref())
-                .index(sections_at..facts.file_bytes as u32)
-                .map(Reader::Current),
+            Format::Plain { sections_at } => {
+                Ok((Reader::Current(reading.decoded(sections_at..end)?), Vec::new()))
+            }
+            Format::Tagged { sections_at, .. } => reading
+                .decoded(sections_at..end)
+                .map(|(sections, smalls)| (Reader::Current(sections), smalls)),
         };
         let reader = open().map_err(|error| self.suspect(facts.id, error))?;
         Ok(Table::new(facts.clone(), Sample::default(), reader, cipher))
@@ -374,7 +399,10 @@ impl Tables {
         match table.reader {
             Reader::Released(table) => table.delete(),
             Reader::Current(sections) => {
-                self.caches.forget(table.facts.id, &sections);
+                self.caches.forget(
+                    table.facts.id,
+                    sections.places.into_iter().chain(table.smalls.into_iter().flatten()),
+                );
                 self.remove_file(table.facts.id);
             }
         }
@@ -422,20 +450,46 @@ impl Tables {
     ) -> io::Result<Option<Option<ByteView>>> {
         let found = match &table.reader {
             Reader::Current(sections) => {
-                let at = sections.find(probe.key);
-                let passes = table.sieve().as_ref().map(|sieve| sieve.may_hold(at, probe.filter_hash));
-                if passes == Some(false) {
-                    return Ok(None);
-                } else if table.facts.space == Space::Data && self.expects_to_block() {
-                    return Err(ErrorKind::WouldBlock.into());
-                }
-                let hash = (use_filter && passes.is_none()).then_some(probe.filter_hash);
-                self.reading(table).get(sections.places[at], probe.key, hash)
+                self.get_in(table, (sections, sections.find(probe.key)), probe, use_filter)
             }
             Reader::Released(_) if !self.may_wait => Err(ErrorKind::WouldBlock.into()),
             Reader::Released(file) => file.get(table.facts.space, probe.key),
         };
         found.map_err(|error| self.suspect(table.facts.id, error))
+    }
+
+    fn get_in(
+        &self,
+        table: &Table,
+        (sections, at): (&Index<Section>, usize),
+        probe: &Probe,
+        use_filter: bool,
+    ) -> io::Result<Option<Option<ByteView>>> {
+        let (reading, section) = (self.reading(table), sections.places[at]);
+        let small = table.smalls.get(at).copied().flatten();
+        let ask = |may_hold: &dyn Fn(u64) -> bool| {
+            let hash = probe.filter_hash;
+            let passes = [small.is_some() && may_hold(filter::of_small_row(hash)), may_hold(hash)];
+            // A second look, at another line, stops most of the keys that a folded filter passes in error.
+            let tag =
+                (passes != [false; 2] && table.facts.has_tags()).then(|| keys::tag(probe.key)).flatten();
+            if tag.is_none_or(|tag| may_hold(filter::hash(tag))) { passes } else { [false; 2] }
+        };
+        let sieved = table.sieve().as_ref().map(|sieve| ask(&|hash| sieve.may_hold(at, hash)));
+        let [may_be_small, may_be_other] = match sieved {
+            Some(passes) => passes,
+            None if use_filter => {
+                reading.filter_of(section).map(|it| ask(&|hash| filter::may_hold(&it, hash)))?
+            }
+            None => [!self.caches.small_warmth.is_cold(), true],
+        };
+        if let Some(small) = small.filter(|_| may_be_small)
+            && let found @ Some(_) =
+                (Reading { warmth: &self.caches.small_warmth, ..reading }).get(small, probe.key)?
+        {
+            return Ok(found);
+        }
+        if may_be_other { reading.get(section, probe.key) } else { Ok(None) }
     }
 
     /// The span must not be empty.
@@ -460,7 +514,7 @@ impl Tables {
         Ok(f64::from(bytes.map_err(|error| self.suspect(table.facts.id, error))?) / f64::from(rows_end))
     }
 
-    /// About what a key's row takes, unless the table is known not to have it. It reads no block of rows.
+    /// About what a key's row takes, unless the table is known not to have it, or has a copy of it as a [small] row. It reads no block of rows.
     pub fn about_row_bytes(&self, table: &Table, probe: &Probe) -> Option<usize> {
         let mean_bytes = (table.facts.bytes / table.facts.rows) as usize;
         let Reader::Current(sections) = &table.reader else { return Some(mean_bytes) };

@@ -65,6 +65,8 @@ pub struct Caches {
     rows: Blocks,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, SeedableRandomState>,
     pub warmth: Warmth,
+    /// The copies of [small](super::small) rows can fit in the page cache when the other blocks do not.
+    pub small_warmth: Warmth,
 }
 
 impl Caches {
@@ -93,6 +95,7 @@ impl Caches {
                 Default::default(),
             ),
             warmth: Warmth::default(),
+            small_warmth: Warmth::default(),
         }
     }
 
@@ -120,8 +123,8 @@ impl Caches {
         self.files.remove(&id);
     }
 
-    pub fn forget(&self, id: u64, sections: &Index<Section>) {
-        for at in sections.places.iter().flat_map(|section| [section.index_at, section.filter_at]) {
+    pub fn forget(&self, id: u64, sections: impl Iterator<Item = Section>) {
+        for at in sections.flat_map(|section| [section.index_at, section.filter_at]) {
             self.blocks.remove(&(id, at));
         }
     }
@@ -133,6 +136,7 @@ pub struct Reading<'a> {
     pub tables: &'a Tables,
     pub id: u64,
     pub cipher: Option<&'a Cipher>,
+    pub warmth: &'a Warmth,
 }
 
 impl<'a> Reading<'a> {
@@ -152,18 +156,21 @@ impl<'a> Reading<'a> {
         Ok(file)
     }
 
+    fn check_warm(self) -> io::Result<()> {
+        let would_block = !self.tables.may_wait && self.tables.is_cold(self.warmth);
+        if would_block { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+    }
+
     fn read(self, range: Range<u32>) -> io::Result<ByteView> {
-        let (Tables { may_wait, fills_cache, caches, .. }, at) = (self.tables, range.start.into());
-        if self.tables.expects_to_block() {
-            return Err(ErrorKind::WouldBlock.into());
-        }
+        let (Tables { may_wait, fills_cache, .. }, at) = (self.tables, range.start.into());
+        self.check_warm()?;
         let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
         faults::before_read(|name| self.tables.folder.path(name), self.id, at)?;
         if !may_wait {
-            caches.warmth.try_read(&file, &mut bytes, at)?;
+            self.warmth.try_read(&file, &mut bytes, at)?;
         } else if !fills_cache {
             file.read_at(&mut bytes, at, Caching::Once)?;
-        } else if !(self.tables.is_cold() && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
+        } else if !(self.tables.is_cold(self.warmth) && self.warmth.try_read(&file, &mut bytes, at).is_ok()) {
             file.read_at(&mut bytes, at, Caching::Usual)?;
         }
         Ok(bytes.freeze())
@@ -177,7 +184,7 @@ impl<'a> Reading<'a> {
         Ok(self.unpack(self.read(range.clone())?, range.start)?.0)
     }
 
-    pub fn index<Place: DeserializeOwned>(self, range: Range<u32>) -> io::Result<Index<Place>> {
+    pub fn decoded<T: DeserializeOwned>(self, range: Range<u32>) -> io::Result<T> {
         codec::decode(&self.block(range)?).map_err(|error| damaged(format!("an index: {error}")))
     }
 
@@ -190,12 +197,12 @@ impl<'a> Reading<'a> {
         if let Some(Cached::Index(index)) = self.tables.caches.blocks.get(&(self.id, section.index_at)) {
             return Ok(index);
         }
-        let index = Arc::new(self.index(section.index_at..section.filter_at)?);
+        let index = Arc::<Index<u32>>::new(self.decoded(section.index_at..section.filter_at)?);
         self.keep(section.index_at, Cached::Index(index.clone()));
         Ok(index)
     }
 
-    fn filter_of(self, section: Section) -> io::Result<ByteView> {
+    pub fn filter_of(self, section: Section) -> io::Result<ByteView> {
         if let Some(Cached::Plain(filter)) = self.tables.caches.blocks.get(&(self.id, section.filter_at)) {
             return Ok(filter);
         }
@@ -238,18 +245,8 @@ impl<'a> Reading<'a> {
         decode(self.block(extent(&blocks, at, section))?, &Span::default())
     }
 
-    /// The filter is asked first if there is a hash for it.
-    pub fn get(
-        self,
-        section: Section,
-        key: &[u8],
-        hash: Option<u64>,
-    ) -> io::Result<Option<Option<ByteView>>> {
-        if let Some(hash) = hash
-            && !filter::may_hold(&self.filter_of(section)?, hash)
-        {
-            return Ok(None);
-        }
+    pub fn get(self, section: Section, key: &[u8]) -> io::Result<Option<Option<ByteView>>> {
+        self.check_warm()?;
         let mut cursor = Cursor::new(self.block(self.locate_in(section, key)?)?);
         Ok((cursor.seek(key)? && cursor.key() == key).then(|| cursor.value()))
     }
