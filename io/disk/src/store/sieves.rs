@@ -15,8 +15,12 @@ use crate::limits::*;
 /// The part of absent keys that pass a filter when 1, 2, 3 or 4 of its lines are folded into one, and without a filter.
 const PASSING: [f64; 5] = [0.003, 0.04, 0.14, 0.3, 1.0];
 const DROPPED: usize = PASSING.len();
-/// Folding by two costs less than this part of a read, so rows have a better use for the room.
+/// Rows have a better use for the room of a fold that costs a lookup less than this part of a read, if it frees at least
+/// this part of the filters' usual share. Folding a small run costs as much, and frees next to nothing.
 const CHEAP_LOSS: f64 = 0.05;
+const WORTH_PART: usize = 8;
+/// A run that lacks a key which exists mostly lacks its tag too, and then has two chances to say so.
+const PRESENT_KEYS_WEIGHT: f64 = 0.25;
 
 struct Choice<'a> {
     run: &'a Run,
@@ -36,8 +40,12 @@ impl Choice<'_> {
         self.weight * (PASSING[self.fold] - PASSING[self.fold - 1])
     }
 
+    fn freed_bytes(&self) -> usize {
+        self.bytes_at(self.fold) - self.bytes_at(self.fold + 1)
+    }
+
     fn loss_per_byte(&self) -> f64 {
-        self.loss() / (1 + self.bytes_at(self.fold) - self.bytes_at(self.fold + 1)) as f64
+        self.loss() / (1 + self.freed_bytes()) as f64
     }
 }
 
@@ -59,16 +67,21 @@ impl Sieves {
         let mut choices = Vec::new();
         for (space, runs) in SPACES.into_iter().zip(&version.spaces) {
             choices.extend(runs.iter().enumerate().map(|(at, run)| {
-                let is_needless = at == 0 && space == Space::Data && !tables.absences.are_common();
+                let weight = match space {
+                    Space::Data if !tables.absences.are_common() => f64::from(at > 0) * PRESENT_KEYS_WEIGHT,
+                    _ => 1.0,
+                };
                 let filter_bytes = run.tables().map(|table| table.filter_bytes).sum();
-                Choice { run, filter_bytes, weight: if is_needless { 0.0 } else { 1.0 }, fold: 1 }
+                Choice { run, filter_bytes, weight, fold: 1 }
             }));
         }
+        let is_cheap = |it: &Choice| {
+            it.loss() == 0.0 || it.loss() < CHEAP_LOSS && it.freed_bytes() >= self.usual_bytes / WORTH_PART
+        };
         loop {
             let bytes: usize = choices.iter().map(|it| it.bytes_at(it.fold)).sum();
             let may_fold = |it: &&mut Choice| {
-                it.fold < DROPPED
-                    && (bytes > self.most_bytes || bytes > self.usual_bytes && it.loss() < CHEAP_LOSS)
+                it.fold < DROPPED && (bytes > self.most_bytes || bytes > self.usual_bytes && is_cheap(it))
             };
             let foldable = choices.iter_mut().filter(may_fold);
             match foldable.min_by(|one, other| one.loss_per_byte().total_cmp(&other.loss_per_byte())) {
