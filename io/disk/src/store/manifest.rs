@@ -10,6 +10,7 @@ use countersign_types::disk::Space;
 use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::cutoffs::Cutoffs;
 use super::run::{Piece, Run};
@@ -181,10 +182,17 @@ impl Version {
 
     pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
         let (probe, is_data) = (Probe::new(key), space == Space::Data);
-        let mut runs = self.spaces[space as usize].iter().enumerate().rev();
-        // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.
-        let found =
-            runs.find_map(|(at, run)| run.get(tables, &probe, at == 0 && is_data).transpose()).transpose()?;
+        let runs = &self.spaces[space as usize];
+        // Aiming at all runs first lets the processor wait for all their filters at once.
+        let mut aims: SmallVec<[_; RUNS_UNPACED]> = SmallVec::new();
+        aims.extend(runs.iter().enumerate().rev().filter_map(|(at, run)| Some((at, run.aim(&probe)?))));
+        let get = |&(at, (piece, section)): &(usize, (&Piece, usize))| {
+            // Clients mostly read keys that exist, so a filter of the oldest run that has to come from the disk only adds a read.
+            let about_rows = || runs[at].0.len() as u64 * piece.table.facts.rows;
+            let use_filter = at > 0 || !is_data || tables.can_cache_filters(about_rows());
+            piece.get(tables, section, &probe, use_filter).transpose()
+        };
+        let found = aims.iter().find_map(get).transpose()?;
         is_data.then(|| tables.absences.note(found.is_none()));
         Ok(found.flatten())
     }

@@ -11,6 +11,7 @@ use std::io;
 use byteview::ByteView;
 use countersign_types::encryption::{DiskKeyId, DiskKeys};
 
+use super::super::key::compare;
 use crate::encryption::{Cipher, Keying, TAG_BYTES};
 use crate::folder::damaged;
 
@@ -109,13 +110,6 @@ pub fn sound_blocks(keys: &DiskKeys, key: Option<DiskKeyId>, file: Vec<u8>) -> i
     Ok(contents)
 }
 
-pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
-    let words =
-        one.as_chunks::<8>().0.iter().zip(other.as_chunks().0).take_while(|(one, other)| one == other);
-    let whole = 8 * words.count();
-    whole + one[whole..].iter().zip(&other[whole..]).take_while(|(one, other)| one == other).count()
-}
-
 /// The shortest start for a block whose first key has `shared` bytes in common with the key before it.
 pub fn start(key: &[u8], shared: usize) -> Vec<u8> {
     key[..key.len().min(shared + 1)].to_vec()
@@ -166,7 +160,7 @@ impl Cursor {
     /// Goes on to the first row from `key` on, and returns whether there was one.
     pub fn seek(&mut self, key: &[u8]) -> io::Result<bool> {
         while self.advance()? {
-            if *self.key >= *key {
+            if compare(&self.key, key).is_ge() {
                 return Ok(true);
             }
         }

@@ -5,6 +5,7 @@ use std::{io, mem};
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, codec, keys};
 
+use super::super::key::shared_bytes;
 use super::super::sample::Sample;
 use super::block;
 use super::index::{Index, Section};
@@ -95,7 +96,7 @@ impl<'a> Builder<'a> {
         {
             self.end_block()?;
         }
-        let mut shared = block::shared_bytes(&self.last_key, key);
+        let mut shared = shared_bytes(&self.last_key, key);
         if self.block_rows == 0 {
             self.blocks.push((block::start(key, shared), self.output.end));
             self.starts_bytes += shared;

@@ -40,18 +40,23 @@ pub fn build(hashes: &[u64]) -> Vec<u8> {
     filter
 }
 
+/// It tests all the bits, since the processor cannot guess at which one it could stop.
+#[inline]
 pub fn may_hold(filter: &[u8], hash: u64) -> bool {
-    bits(hash, filter.len()).all(|(at, mask)| filter[at] & mask != 0)
+    bits(hash, filter.len()).fold(0, |missing, (at, mask)| missing | !filter[at] & mask) == 0
 }
 
 /// All of one table's filters, in memory. Neighbouring lines may be folded into one, which passes every key that either
 /// did. That needs neither the keys nor another format, and half a filter still stops 24 absent keys of 25.
 pub struct Sieve {
     pub fold: usize,
-    lines: Vec<[u8; LINE_BYTES]>,
+    lines: Vec<Line>,
     /// For each section, its first line here, and the length of its filter in the file.
     sections: Vec<(u32, u32)>,
 }
+
+#[repr(align(64))]
+struct Line([u8; LINE_BYTES]);
 
 impl Sieve {
     pub fn new(fold: usize, filters: &[impl AsRef<[u8]>]) -> Self {
@@ -62,15 +67,21 @@ impl Sieve {
             let join =
                 |all: [u8; LINE_BYTES], line: &[u8; LINE_BYTES]| std::array::from_fn(|at| all[at] | line[at]);
             lines.extend(
-                filter.as_chunks().0.chunks(fold).map(|some| some.iter().fold([0; LINE_BYTES], join)),
+                filter.as_chunks().0.chunks(fold).map(|some| Line(some.iter().fold([0; LINE_BYTES], join))),
             );
         }
         Self { fold, lines, sections }
     }
 
-    pub fn may_hold(&self, section: usize, hash: u64) -> bool {
+    #[inline]
+    pub fn line(&self, section: usize, hash: u64) -> &[u8; LINE_BYTES] {
         let (first, filter_bytes) = self.sections[section];
-        may_hold(&self.lines[first as usize + line(hash, filter_bytes as usize) / self.fold], hash)
+        &self.lines[first as usize + line(hash, filter_bytes as usize) / self.fold].0
+    }
+
+    #[inline]
+    pub fn may_hold(&self, section: usize, hash: u64) -> bool {
+        may_hold(self.line(section, hash), hash)
     }
 
     pub fn memory_bytes(&self) -> usize {

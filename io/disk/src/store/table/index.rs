@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::block::shared_bytes;
+use super::super::key::{compare, shared_bytes};
 
 /// Parts in key order, each with its place in the file. It is searched as it is stored, in a few dense arrays.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,15 +33,16 @@ impl<Place: Copy> Index<Place> {
 
     /// The number of the part where a key belongs.
     pub fn find(&self, key: &[u8]) -> usize {
-        let Some(suffix) = key.strip_prefix(&self.prefix[..]) else {
+        let (shared, suffix) = key.split_at(shared_bytes(key, &self.prefix));
+        if shared.len() < self.prefix.len() {
             return if *key < *self.prefix { 0 } else { self.places.len() - 1 };
-        };
+        }
         let (mut low, mut high) = (0, self.places.len() - 1);
         while low < high {
             let middle = (low + high).div_ceil(2);
             let start =
                 &self.suffixes[self.suffix_ends[middle - 1] as usize..self.suffix_ends[middle] as usize];
-            if start <= suffix { low = middle } else { high = middle - 1 }
+            if compare(start, suffix).is_le() { low = middle } else { high = middle - 1 }
         }
         low
     }

@@ -27,7 +27,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use byteview::ByteView;
 use countersign_types::disk::{Space, open_tables};
-use countersign_types::{Bytes, Span, keys};
+use countersign_types::{Bytes, Span, keys, prefetch};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -200,6 +200,15 @@ impl Table {
 
     pub fn sieve_bytes(&self) -> usize {
         self.sieve().as_ref().map_or(0, Sieve::memory_bytes)
+    }
+
+    /// The section where a key belongs. The processor begins to fetch the key's line of that section's filter.
+    #[inline]
+    pub fn aim(&self, probe: &Probe) -> usize {
+        let Reader::Current(sections) = &self.reader else { return 0 };
+        let at = sections.find(probe.key);
+        self.sieve().iter().for_each(|sieve| prefetch::line(sieve.line(at, probe.filter_hash)));
+        at
     }
 
     /// False only if it has no key in `span`, which lies within the `tag`. It reads nothing.
@@ -441,17 +450,15 @@ impl Tables {
         rows * filter::BITS_PER_KEY as u64 / 8 <= self.caches.bytes() / 3
     }
 
-    /// The key's value or its tombstone, if the table has either.
+    /// The key's value or its tombstone, if the table has either. `at` is what [`Table::aim`] gave.
     pub fn get(
         &self,
-        table: &Table,
+        (table, at): (&Table, usize),
         probe: &Probe,
         use_filter: bool,
     ) -> io::Result<Option<Option<ByteView>>> {
         let found = match &table.reader {
-            Reader::Current(sections) => {
-                self.get_in(table, (sections, sections.find(probe.key)), probe, use_filter)
-            }
+            Reader::Current(sections) => self.get_in(table, (sections, at), probe, use_filter),
             Reader::Released(_) if !self.may_wait => Err(ErrorKind::WouldBlock.into()),
             Reader::Released(file) => file.get(table.facts.space, probe.key),
         };

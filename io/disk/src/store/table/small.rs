@@ -8,6 +8,7 @@ use std::{io, mem};
 
 use countersign_types::codec;
 
+use super::super::key::shared_bytes;
 use super::index::{Index, Section};
 use super::output::Output;
 use super::{block, filter};
@@ -46,7 +47,7 @@ impl SmallRows {
         {
             return;
         }
-        let mut shared = block::shared_bytes(&self.last_key, key);
+        let mut shared = shared_bytes(&self.last_key, key);
         if self.hashes_at.len().is_multiple_of(block_rows) {
             self.is_dense = !self.blocks.is_empty() && 2 * self.bytes > self.section_bytes;
             self.blocks.push((block::start(key, mem::take(&mut shared)), Vec::new()));
