@@ -294,12 +294,16 @@ impl RowCache {
     }
 
     /// Takes note of a write. A client's new key gets in only if there is room, so that a stream of writes evicts
-    /// nothing.
+    /// nothing. That holds too if it was first found to be absent, as a record is that may be written only once.
     pub fn update(&mut self, key: Key<'_>, value: Option<&[u8]>) {
-        let is_held = self.position(key.hash).is_some_and(|at| Slot(self.slots[at]).place() >= self.start);
+        let held =
+            self.position(key.hash).and_then(|at| self.value(Slot(self.slots[at]))).map(|it| it.is_some());
         let has_room = self.chunks.len() < self.most_chunks - self.most_chunks / SPARE_PART;
-        if is_held || (key.space == Space::Data && has_room) {
-            self.admit(key, value);
+        match (held, key.space) {
+            (Some(false), Space::Data) if !has_room && value.is_some() => self.forget(key),
+            (Some(_), _) => _ = self.admit(key, value),
+            (None, Space::Data) if has_room => _ = self.admit(key, value),
+            (None, _) => {}
         }
     }
 }
