@@ -100,7 +100,7 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::
         if entry.value.is_none() && frozen.buffer.erased.hides(space, entry.key(), 0) {
             continue;
         }
-        writer.add(entry)?;
+        writer.add(entry.row())?;
         // Copied rows were paced as they came in. Others must be written before the next buffer is half full.
         let may_gain_bytes = writer.written_bytes / 2 + shared.table_bytes / 8;
         let haste = || Haste::of(writer.is_copied || buffered_bytes() > may_gain_bytes, is_awaited());

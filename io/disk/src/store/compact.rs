@@ -9,16 +9,17 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use countersign_types::Bytes;
 use countersign_types::disk::Space;
-use countersign_types::{Bytes, Span};
 
 use super::dead::{deleted_bytes, hidden_bytes};
 use super::hollow::cut_hollows;
+use super::key::compare;
 use super::manifest::SPACES;
-use super::merge::Merged;
+use super::merge::{Line, Sorted};
 use super::plan;
 use super::rest::{Haste, Rest};
-use super::run::{Run, RunWriter};
+use super::run::{Run, RunReader, RunWriter};
 use super::shared::Shared;
 use super::sieves::Sieves;
 use super::sink::sink;
@@ -227,10 +228,7 @@ fn merge_slice(
     let runs = &version.spaces[space as usize][merge.runs.clone()];
     // Beneath the oldest run there is nothing for a delete to hide.
     let drops_deletes = merge.runs.start == 0;
-    let onwards = |start| Span { start, end: None };
-    let sources = runs.iter().map(|run| run.scan(uncached, onwards(merge.next.clone()), false));
-    let mut merged = Merged::new(sources, false)?;
-    let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
+    let mut line = Line::new(runs.iter().map(|run| RunReader::new(uncached, run, &merge.next)), false)?;
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     writer.sweep = version.cutoffs.latest;
     let room_bytes = shared.reserve.room_for_merge(version.bytes, merge.frees_space || has_deletes(runs))?;
@@ -242,36 +240,32 @@ fn merge_slice(
         plan::is_overdue(&bytes, deleted_bytes(&runs[0], &runs[1..]), threads::since(merge.began))
     };
 
-    while let Some((source, key)) = merged.peek() {
+    while let Some((source, reader)) = line.first() {
+        let (row @ (key, value), piece) = reader.row();
         if writer.written_bytes >= step_bytes || rows >= STEP_ROWS_MAX {
             return Ok((writer.keep()?, Some(Bytes::copy_from_slice(key))));
         }
-        let (pieces, at) = (&runs[source].0, &mut upcoming[source]);
-        while *pieces[*at].end <= *key {
-            *at += 1;
-        }
-        let piece = &pieces[*at];
         let facts = &piece.table.facts;
         // A sizeable table that no other run has a key within is carried over as it is.
-        if *key == *facts.first
+        if compare(key, &facts.first).is_eq()
             && piece.is_whole()
             && !facts.is_outdated()
             && facts.sweep() >= piece.cutoffs.latest
             && facts.bytes >= shared.table_bytes / 4
             && !(drops_deletes && facts.deletes > 0)
-            && merged.heads().all(|(other, head)| other == source || *head >= *piece.end)
+            && line.heads().all(|(other, head)| other == source || *head >= *piece.end)
         {
             writer.adopt(piece.clone())?;
-            merged.replace(source, runs[source].scan(uncached, onwards(piece.end.clone()), false))?;
+            line.pass(RunReader::end_piece)?;
             continue;
         }
-        let entry = merged.pop(source)?;
-        if entry.value.is_some() || !drops_deletes {
+        if value.is_some() || !drops_deletes {
             if room_bytes == 0 {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            writer.add(entry)?;
+            writer.add(row)?;
         }
+        line.pass(RunReader::advance)?;
         rows += 1;
         rest.take_if_due(writer.written_bytes, || {
             Haste::of(is_overdue || is_behind(shared, space, merge), shared.is_awaited(space))

@@ -8,10 +8,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, Deref};
 use std::sync::Arc;
 
-use byteview::ByteView;
 use countersign_types::disk::is_dated_before;
 use countersign_types::{Bytes, Millis, Span};
 use serde::{Deserialize, Serialize};
@@ -73,7 +72,7 @@ impl Cutoffs {
 
     /// The value of an id, unless it has been deleted since its `stamp`.
     #[inline]
-    pub fn spare(&self, key: &[u8], stamp: Stamp, value: Option<ByteView>) -> Option<ByteView> {
+    pub fn spare<V: Deref<Target = [u8]>>(&self, key: &[u8], stamp: Stamp, value: Option<V>) -> Option<V> {
         let Some(edges) = self.edges.as_ref().filter(|_| stamp < self.latest) else { return value };
         value.filter(|value| {
             !at(edges, key).iter().any(|&(its, ms)| stamp < its && is_dated_before(value, ms))

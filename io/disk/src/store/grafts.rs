@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::{fs, io, thread};
 
-use byteview::ByteView;
 use countersign_types::disk::Space;
 
 use super::FOLDER;
 use super::manifest::{Listed, Manifest};
 use super::run::RunWriter;
-use super::table::{Entry, Tables, file_name};
+use super::table::{Tables, file_name};
 use crate::Disk;
 use crate::folder::Folder;
 use crate::limits::TABLE_MAX_BYTES;
@@ -39,9 +38,8 @@ pub fn build(
     let write_part = |stride: usize, part: u64| -> io::Result<Vec<Listed>> {
         let mut writer = RunWriter::new(&tables, Space::Data, TABLE_MAX_BYTES as u64);
         writer.is_copied = true;
-        let value = ByteView::from(&VALUE[..]);
         for index in (rows * part / threads..rows * (part + 1) / threads).step_by(stride) {
-            writer.add(Entry { key: key(index).into(), value: Some(value.clone()) })?;
+            writer.add((&key(index), Some(&VALUE)))?;
         }
         Ok(writer.keep()?.0.iter().map(Listed::from).collect())
     };

@@ -5,6 +5,7 @@ use std::{io, iter, mem};
 use countersign_types::Span;
 use smallvec::SmallVec;
 
+use super::key::compare;
 use super::table::Entry;
 
 pub type Source<'a> = Box<dyn Iterator<Item = io::Result<Entry>> + 'a>;
@@ -43,84 +44,115 @@ pub fn or_failed<'a>(source: io::Result<impl Iterator<Item = io::Result<Entry>> 
     }
 }
 
-pub struct Merged<'a> {
-    /// Oldest first, each with its next entry.
-    sources: Vec<(Source<'a>, Option<Entry>)>,
-    /// The indexes of those that have one, the next to be taken last. Most rows come from the same source as the row
+/// Something sorted that stands at one of its rows, or has ended.
+pub trait Sorted {
+    fn key(&self) -> Option<&[u8]>;
+
+    fn advance(&mut self) -> io::Result<()>;
+}
+
+/// Sorted sources, in the order of their next keys.
+pub struct Line<S> {
+    /// Oldest first.
+    sources: Vec<S>,
+    /// The indexes of those that have not ended, the next to be taken last. Most rows come from the same source as the row
     /// before, so keeping this sorted takes fewer comparisons than a search or a heap.
     line: SmallVec<[usize; 16]>,
     reverse: bool,
 }
 
-impl<'a> Merged<'a> {
-    pub fn new(oldest_first: impl IntoIterator<Item = Source<'a>>, reverse: bool) -> io::Result<Self> {
-        let begin = |mut source: Source<'a>| source.next().transpose().map(|head| (source, head));
-        let sources = oldest_first.into_iter().map(begin).collect::<io::Result<_>>()?;
-        let mut merged = Self { sources, line: SmallVec::new(), reverse };
-        (0..merged.sources.len()).for_each(|index| merged.line_up(index));
-        Ok(merged)
-    }
-
-    fn key(&self, index: usize) -> Option<&[u8]> {
-        self.sources[index].1.as_ref().map(Entry::key)
+impl<S: Sorted> Line<S> {
+    pub fn new(oldest_first: impl Iterator<Item = io::Result<S>>, reverse: bool) -> io::Result<Self> {
+        let sources = oldest_first.collect::<io::Result<_>>()?;
+        let mut all = Self { sources, line: SmallVec::new(), reverse };
+        (0..all.sources.len()).for_each(|index| all.line_up(index));
+        Ok(all)
     }
 
     /// Gives a source that is out of the line its place there, unless it has ended.
     #[inline]
     fn line_up(&mut self, index: usize) {
-        let Some(key) = self.key(index) else { return };
+        let Some(key) = self.sources[index].key() else { return };
         let is_later = |&other: &usize| {
-            let order = self.key(other).cmp(&Some(key));
+            let order = compare(self.sources[other].key().unwrap_or_default(), key);
             (if self.reverse { order.reverse() } else { order }).then(index.cmp(&other)).is_gt()
         };
-        let place = self.line.iter().rposition(is_later).map_or(0, |later| later + 1);
-        self.line.insert(place, index);
-    }
-
-    /// Takes the entry of the source that is next in line.
-    #[inline]
-    fn advance(&mut self) -> io::Result<Option<Entry>> {
-        let Some(&index) = self.line.last() else { return Ok(None) };
-        let (source, head) = &mut self.sources[index];
-        let entry = mem::replace(head, source.next().transpose()?);
-        self.line.pop();
-        self.line_up(index);
-        Ok(entry)
+        match self.line.iter().rposition(is_later).map_or(0, |later| later + 1) {
+            place if place == self.line.len() => self.line.push(index),
+            place => self.line.insert(place, index),
+        }
     }
 
     /// The next key of each source that has one, with the source's index.
     pub fn heads(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.sources.iter().enumerate().filter_map(|(index, (_, head))| Some((index, head.as_ref()?.key())))
+        self.sources.iter().enumerate().filter_map(|(index, source)| Some((index, source.key()?)))
     }
 
-    /// The next key, and the newest source that has it.
-    pub fn peek(&self) -> Option<(usize, &[u8])> {
-        self.line.last().and_then(|&index| Some((index, self.key(index)?)))
+    /// The newest source that has the next key, with its index.
+    #[inline]
+    pub fn first(&self) -> Option<(usize, &S)> {
+        self.line.last().map(|&index| (index, &self.sources[index]))
     }
 
-    /// Takes the entry of the source that [`peek`](Self::peek) named, and passes over those that it hides.
-    pub fn pop(&mut self, index: usize) -> io::Result<Entry> {
-        let entry = self.advance()?.expect("`peek` saw this entry");
-        while self.peek().is_some_and(|(next, key)| next < index && key == entry.key()) {
-            self.advance()?;
+    /// Passes over the rows that the first source's hides, and has `step` move that source on.
+    #[inline]
+    pub fn pass<T>(&mut self, step: impl FnOnce(&mut S) -> io::Result<T>) -> io::Result<Option<T>> {
+        let Some(index) = self.line.pop() else { return Ok(None) };
+        while let Some(&older) = self.line.last()
+            && older < index
+            && self.sources[older]
+                .key()
+                .zip(self.sources[index].key())
+                .is_some_and(|(a, b)| compare(a, b).is_eq())
+        {
+            self.line.pop();
+            self.sources[older].advance()?;
+            self.line_up(older);
         }
-        Ok(entry)
+        let result = step(&mut self.sources[index])?;
+        self.line_up(index);
+        Ok(Some(result))
+    }
+}
+
+/// A source with its next entry.
+pub struct Peeked<'a>(Source<'a>, pub Option<Entry>);
+
+impl<'a> Peeked<'a> {
+    pub fn new(mut source: Source<'a>) -> io::Result<Self> {
+        source.next().transpose().map(|head| Self(source, head))
     }
 
-    pub fn replace(&mut self, index: usize, mut source: Source<'a>) -> io::Result<()> {
-        let head = source.next().transpose()?;
-        self.sources[index] = (source, head);
-        self.line.retain(|other| *other != index);
-        self.line_up(index);
-        Ok(())
+    #[inline]
+    fn take(&mut self) -> io::Result<Option<Entry>> {
+        Ok(mem::replace(&mut self.1, self.0.next().transpose()?))
+    }
+}
+
+impl Sorted for Peeked<'_> {
+    #[inline]
+    fn key(&self) -> Option<&[u8]> {
+        self.1.as_ref().map(Entry::key)
+    }
+
+    fn advance(&mut self) -> io::Result<()> {
+        self.take().map(drop)
+    }
+}
+
+pub struct Merged<'a>(Line<Peeked<'a>>);
+
+impl<'a> Merged<'a> {
+    pub fn new(oldest_first: impl IntoIterator<Item = Source<'a>>, reverse: bool) -> io::Result<Self> {
+        Line::new(oldest_first.into_iter().map(Peeked::new), reverse).map(Self)
     }
 }
 
 impl Iterator for Merged<'_> {
     type Item = io::Result<Entry>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        let (source, _) = self.peek()?;
-        Some(self.pop(source))
+        self.0.pass(Peeked::take).map(Option::flatten).transpose()
     }
 }

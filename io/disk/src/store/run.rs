@@ -11,8 +11,8 @@ use countersign_types::{Bytes, Span};
 
 use super::cutoffs::Cutoffs;
 use super::key::compare;
-use super::merge::Source;
-use super::table::{Builder, Entry, Probe, Table, Tables};
+use super::merge::{Sorted, Source};
+use super::table::{Builder, Lent, Probe, Row, Table, Tables, row_bytes};
 
 /// The part of a table that counts. A merge commits as it goes, so it may have used up the front of a table, and
 /// a deleted span may have cut out any part. A piece may hold no row. All pieces of a table are in one run.
@@ -134,6 +134,60 @@ impl Run {
     }
 }
 
+/// A run's rows from some key on, each [lent](Lent) until the next.
+pub struct RunReader<'a> {
+    tables: &'a Tables,
+    /// The first is being read.
+    pieces: &'a [Piece],
+    rows: Lent<'a>,
+}
+
+impl<'a> RunReader<'a> {
+    pub fn new(tables: &'a Tables, run: &'a Run, start: &Bytes) -> io::Result<Self> {
+        let mut reader = Self { tables, pieces: &run.0[run.count_before(start)..], rows: Lent::Ended };
+        reader.begin_piece(start).map(|()| reader)
+    }
+
+    /// Passes over those that have no row from `start` on.
+    fn begin_piece(&mut self, start: &Bytes) -> io::Result<()> {
+        self.rows = Lent::Ended;
+        while let [piece, rest @ ..] = self.pieces {
+            self.rows =
+                Lent::new(self.tables, &piece.table, piece.clip(&Span { start: start.clone(), end: None }))?;
+            if self.rows.key().is_some() {
+                break;
+            }
+            self.pieces = rest;
+        }
+        Ok(())
+    }
+
+    pub fn end_piece(&mut self) -> io::Result<()> {
+        self.pieces = &self.pieces[1..];
+        self.begin_piece(&Bytes::new())
+    }
+
+    /// The row at which it stands, and its piece. It must not have ended.
+    #[inline]
+    pub fn row(&self) -> (Row<'_>, &'a Piece) {
+        let (key, piece) = (self.rows.key().expect("it has not ended"), &self.pieces[0]);
+        ((key, piece.cutoffs.spare(key, piece.table.facts.sweep(), self.rows.value())), piece)
+    }
+}
+
+impl Sorted for RunReader<'_> {
+    #[inline]
+    fn key(&self) -> Option<&[u8]> {
+        self.rows.key()
+    }
+
+    #[inline]
+    fn advance(&mut self) -> io::Result<()> {
+        self.rows.advance()?;
+        if self.rows.key().is_none() { self.end_piece() } else { Ok(()) }
+    }
+}
+
 /// Writes the tables of a new run. Unless it is [kept](Self::keep), dropping it deletes them, which matters
 /// when the disk is full.
 pub struct RunWriter<'a> {
@@ -166,11 +220,11 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Keys must ascend. One that was altered in memory may not, and no later write could mend a table that took it.
-    pub fn add(&mut self, entry: Entry) -> io::Result<()> {
+    pub fn add(&mut self, row: Row) -> io::Result<()> {
         let built =
             self.run.0.last().map(|it| &it.table.facts).filter(|it| self.created.last() == Some(&it.id));
         let last = self.building.as_ref().map(Builder::last_key).or(built.map(|it| &it.last[..]));
-        if last.is_some_and(|last| last >= entry.key()) {
+        if last.is_some_and(|last| compare(last, row.0).is_ge()) {
             return Err(io::Error::other("rows are out of order, so the machine's memory may be faulty"));
         }
         let builder = match &mut self.building {
@@ -181,8 +235,8 @@ impl<'a> RunWriter<'a> {
                 builder
             }
         };
-        builder.add(&entry)?;
-        self.written_bytes += entry.bytes() as u64;
+        builder.add(row)?;
+        self.written_bytes += row_bytes(row) as u64;
         if builder.facts.bytes >= self.table_bytes { self.end_table() } else { Ok(()) }
     }
 
@@ -226,7 +280,7 @@ fn no_table_or_run_is_written_out_of_order() {
     let tables = Tables::new(folder.into(), 0).unwrap();
     for table_bytes in [1, u64::MAX] {
         let mut writer = RunWriter::new(&tables, Space::Data, table_bytes);
-        let taken = ["", "b", "a", "b"].map(|key| writer.add(Entry { key: key.into(), value: None }).is_ok());
+        let taken = ["", "b", "a", "b"].map(|key| writer.add((key.as_bytes(), None)).is_ok());
         assert_eq!(taken, [true, true, false, false]);
     }
 }

@@ -126,7 +126,7 @@ fn rewrite(
         let span = listed.span();
         for entry in entries {
             if span.contains(entry.key()) && !without.contains(entry.key()) {
-                writer.add(entry)?;
+                writer.add(entry.row())?;
             }
         }
         run.extend(writer.keep()?.0.iter().map(Listed::from));

@@ -134,7 +134,7 @@ fn rewrite(shared: &Shared, uncached: &Tables, space: Space, run: &Run, id: u64)
         }
         writer.sweep = piece.table.facts.sweep();
         for entry in uncached.scan(&piece.table, piece.span(), false) {
-            writer.add(entry?)?;
+            writer.add(entry?.row())?;
             rest.take_if_due(writer.written_bytes, || Haste::of(false, shared.is_awaited(space)));
         }
     }

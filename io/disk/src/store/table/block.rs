@@ -171,6 +171,11 @@ impl Cursor {
         &self.key
     }
 
+    #[inline]
+    pub fn lent_value(&self) -> Option<&[u8]> {
+        self.value_at.map(|at| &self.contents[at..self.next_at])
+    }
+
     /// `None` is a tombstone.
     pub fn value(&self) -> Option<ByteView> {
         self.value_at.map(|at| self.contents.slice(at..self.next_at))

@@ -11,7 +11,7 @@ use super::block;
 use super::index::{Index, Section};
 use super::output::Output;
 use super::small::SmallRows;
-use super::{Entry, Facts, Format, Reader, Sieve, Table, Tables, file_name, filter};
+use super::{Facts, Format, Reader, Row, Sieve, Table, Tables, file_name, filter, row_bytes};
 use crate::encryption::{Cipher, Keying};
 
 /// A read of one row steps through half a block's rows, so a smaller row counts as this large.
@@ -86,13 +86,12 @@ impl<'a> Builder<'a> {
     }
 
     /// Keys must ascend, and the table must stay far below 4 GiB.
-    pub fn add(&mut self, entry: &Entry) -> io::Result<()> {
-        let key = entry.key();
+    pub fn add(&mut self, row @ (key, value): Row) -> io::Result<()> {
         // A large row begins a block, so that its small neighbours are read without it.
         let start_bytes = self.blocks.last().map_or(0, |(start, _)| start.len());
         let most_bytes = self.block_bytes.max(BLOCK_PER_START * start_bytes);
         if self.block_rows == self.block_bytes / ROW_BYTES_MIN
-            || self.block_rows > 0 && self.block.len() + entry.bytes() > most_bytes
+            || self.block_rows > 0 && self.block.len() + row_bytes(row) > most_bytes
         {
             self.end_block()?;
         }
@@ -102,30 +101,26 @@ impl<'a> Builder<'a> {
             self.starts_bytes += shared;
             shared = 0;
         }
-        block::push_row(&mut self.block, shared, key, entry.value.as_deref());
+        block::push_row(&mut self.block, shared, key, value);
         self.block_rows += 1;
         // A listing within one tag then opens only the runs that have it.
         let is_new = |tag: &&[u8]| self.hashes.is_empty() || !self.last_key.starts_with(tag);
         if self.facts.space == Space::Data {
             let tag = keys::tag(key).filter(is_new);
             self.hashes.extend(tag.map(filter::hash));
-            self.small.add(
-                (key, entry.value.as_deref()),
-                self.hashes.len(),
-                self.block_bytes / ROW_BYTES_MIN,
-            );
+            self.small.add(row, self.hashes.len(), self.block_bytes / ROW_BYTES_MIN);
         }
         self.hashes.push(filter::hash(key));
         key.clone_into(&mut self.last_key);
         if self.facts.rows == 0 {
             self.facts.first = Bytes::copy_from_slice(key);
         }
-        if entry.value.is_none() {
+        if value.is_none() {
             self.facts.deletes += 1;
             self.tombstones.add(key);
         }
         self.facts.rows += 1;
-        self.facts.bytes += entry.bytes() as u64;
+        self.facts.bytes += row_bytes(row) as u64;
         Ok(())
     }
 

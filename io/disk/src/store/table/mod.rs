@@ -13,6 +13,7 @@ mod block;
 mod builder;
 mod filter;
 mod index;
+mod lent;
 mod output;
 mod reading;
 mod released;
@@ -41,6 +42,7 @@ pub use block::sound_blocks;
 pub use builder::Builder;
 pub use filter::Sieve;
 use index::{Index, Section};
+pub use lent::Lent;
 use reading::Reading;
 pub use released::ReleasedFacts;
 use warmth::Warmth;
@@ -65,9 +67,20 @@ impl Entry {
         &self.key
     }
 
-    pub fn bytes(&self) -> usize {
-        ENTRY_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, |value| value.len())
+    pub fn row(&self) -> Row<'_> {
+        (&self.key, self.value.as_deref())
     }
+
+    pub fn bytes(&self) -> usize {
+        row_bytes(self.row())
+    }
+}
+
+/// An [`Entry`] that is borrowed.
+pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
+
+pub fn row_bytes((key, value): Row) -> usize {
+    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, <[u8]>::len)
 }
 
 /// A key prepared for looking up in many tables.

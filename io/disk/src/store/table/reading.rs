@@ -253,9 +253,14 @@ impl<'a> Reading<'a> {
 
     /// The span must not be empty.
     pub fn scan(self, sections: &'a Index<Section>, span: Span, reverse: bool) -> Source<'a> {
+        let mut scan = self.blocks(sections, span, reverse);
+        rows_of(move || scan.next_block())
+    }
+
+    pub fn blocks(self, sections: &'a Index<Section>, span: Span, reverse: bool) -> Scan<'a> {
         let last = span.end.as_ref().map_or(sections.places.len() - 1, |end| sections.find(end));
         let sections = &sections.places[sections.find(&span.start)..=last];
-        let mut scan = Scan {
+        Scan {
             reading: self,
             span,
             reverse,
@@ -263,8 +268,7 @@ impl<'a> Reading<'a> {
             edges: Vec::new(),
             read_bytes: if self.tables.fills_cache { 0 } else { READ_AHEAD_BYTES / 16 },
             unread: Vec::new(),
-        };
-        rows_of(move || scan.next_block())
+        }
     }
 
     fn whole_file(self) -> io::Result<ByteView> {
@@ -339,9 +343,9 @@ fn decode(contents: ByteView, span: &Span) -> io::Result<Vec<Entry>> {
     Ok(rows)
 }
 
-struct Scan<'a> {
+pub struct Scan<'a> {
     reading: Reading<'a>,
-    span: Span,
+    pub span: Span,
     reverse: bool,
     /// Those that have not been begun.
     sections: &'a [Section],
@@ -374,6 +378,18 @@ impl Scan<'_> {
             tables.caches.rows.insert((id, offset), Cached::Plain(contents.clone()));
         }
         Ok(Some(contents))
+    }
+
+    /// Moves a cursor on, into the next block if need be. Returns whether there was another row.
+    #[inline]
+    pub fn step(&mut self, cursor: &mut Cursor) -> io::Result<bool> {
+        let Reading { tables, id, .. } = self.reading;
+        let suspect = |error| tables.suspect(id, error);
+        while !cursor.advance().map_err(suspect)? {
+            let Some(contents) = self.next_contents().map_err(suspect)? else { return Ok(false) };
+            *cursor = Cursor::new(contents);
+        }
+        Ok(true)
     }
 
     fn next_block(&mut self) -> io::Result<Option<Vec<Entry>>> {

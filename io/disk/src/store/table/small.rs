@@ -11,7 +11,7 @@ use countersign_types::codec;
 use super::super::key::shared_bytes;
 use super::index::{Index, Section};
 use super::output::Output;
-use super::{block, filter};
+use super::{Row, block, filter, row_bytes};
 use crate::encryption::Cipher;
 
 /// Any 64-bit number fits as text.
@@ -38,8 +38,8 @@ pub struct SmallRows {
 impl SmallRows {
     /// Takes note of the section's next row. A block of the copy has up to `block_rows`.
     #[inline]
-    pub fn add(&mut self, (key, value): (&[u8], Option<&[u8]>), hash_at: usize, block_rows: usize) {
-        let bytes = key.len() + value.map_or(0, <[u8]>::len);
+    pub fn add(&mut self, row @ (key, value): Row, hash_at: usize, block_rows: usize) {
+        let bytes = row_bytes(row);
         self.section_bytes += bytes;
         if self.is_dense
             || value.is_none_or(|value| value.len() > MOST_VALUE_BYTES)
