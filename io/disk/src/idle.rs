@@ -168,7 +168,11 @@ fn a_thread_that_starves_in_the_idle_class_is_taken_out() {
     let (is_over, began) = (AtomicBool::new(false), Instant::now());
     let has_time = || began.elapsed() < Duration::from_secs(60);
     thread::scope(|scope| {
-        scope.spawn(|| while !is_over.load(Relaxed) && has_time() {});
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) && has_time() {
+                std::hint::spin_loop()
+            }
+        });
         let entered =
             std::iter::repeat_with(Idling::begin).take_while(|_| has_time()).flatten().find(|_| is_idle());
         while is_idle() && has_time() {}

@@ -144,3 +144,53 @@ fn filters_keep_to_their_share_and_the_store_says_when_its_ids_need_more() {
         store = open_store(dir.path());
     }
 }
+
+/// Accounts come in stretches that have records and stretches that have none, so only some sections get a copy.
+#[test]
+fn balances_among_records_are_found_in_every_run_whatever_filters_are_in_memory() {
+    let (random, dir) = (&mut seeded(1), tempfile::tempdir().unwrap());
+    let (mut store, mut model) = (open_store(dir.path()), BTreeMap::new());
+    let check = |store: &mut DirStore, model: &BTreeMap<Bytes, Option<Bytes>>| {
+        store.forget_cached(Space::Data, &Span::default());
+        model
+            .iter()
+            .for_each(|(key, value)| assert_eq!(store.get(Space::Data, key).unwrap(), *value, "{key:?}"));
+    };
+    for round in 0..12 {
+        for _ in 0..1500 {
+            let account = random.random_range(1000..4000);
+            let length = [1, 8, 24, 25][random.random_range(0..4)];
+            let balance =
+                (record(account, 0), random.random_ratio(9, 10).then(|| noise(random, length).into()));
+            let posting = (record(account, random.random_range(1..50)), Some(noise(random, 300).into()));
+            for (key, value) in [balance, posting].into_iter().take(1 + usize::from(account % 1000 < 700)) {
+                store.write(Space::Data, &key, value.as_deref());
+                model.insert(key, value);
+            }
+        }
+        checkpoint(&mut store);
+        if round % 3 == 2 {
+            drop(store);
+            let memory_bytes = MEMORY_BYTES >> (2 * (round % 2));
+            store = open_node(disk(dir.path()), Options { memory_bytes }, Arc::new(|| ())).unwrap().1;
+        }
+        check(&mut store, &model);
+    }
+}
+
+#[test]
+fn a_balance_is_read_without_the_blocks_of_its_records() {
+    let (random, dir) = (&mut seeded(1), tempfile::tempdir().unwrap());
+    let mut store = open_store(dir.path());
+    for account in 1..=8 {
+        store.write(Space::Data, &record(account, 0), Some(b"100"));
+        store.write(Space::Data, &record(account, 1), Some(&noise(random, 300)));
+    }
+    checkpoint(&mut store);
+    drop(store);
+    files_in(&dir.path().join("store"), ".table").iter().for_each(|table| flip_bit(table, 200));
+    let mut store = open_store(dir.path());
+    (1..=8)
+        .for_each(|account| assert_eq!(store.get(Space::Data, &record(account, 0)), Ok(Some("100".into()))));
+    assert!(store.get(Space::Data, &record(1, 1)).is_err());
+}
