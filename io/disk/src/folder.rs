@@ -12,7 +12,8 @@ use countersign_types::encryption::WrongDiskKey;
 use crate::encryption::envelope::Envelope;
 use crate::encryption::marks;
 use crate::file_system::{Access, File, Metadata, if_found};
-use crate::{Disk, faults};
+use crate::limits::*;
+use crate::{Disk, faults, threads};
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
@@ -148,6 +149,23 @@ impl Folder {
     /// A file that is missing is no error.
     pub fn remove(&self, name: &str) -> io::Result<()> {
         if_found(self.disk.fs.remove(&self.path(name))).map(drop)
+    }
+
+    /// Removes a file that nothing reads, and frees its space a little at a time. A file system may tell the disk at once
+    /// of all that is freed, and the log's syncs would queue behind that.
+    pub fn remove_gradually(&self, name: &str) -> io::Result<()> {
+        // A file with a second name lives on under that.
+        let large =
+            self.metadata(name).ok().filter(|it| it.links == 1 && it.bytes > 2 * FREED_TOGETHER_BYTES);
+        let opened = large.and_then(|it| Some((it.bytes, self.open_file(name, Access::Write).ok()?)));
+        self.remove(name)?;
+        let Some((bytes, file)) = opened else { return Ok(()) };
+        (0..bytes / FREED_TOGETHER_BYTES).rev().try_for_each(|steps_left| {
+            let began = threads::now();
+            file.set_length(steps_left * FREED_TOGETHER_BYTES)?;
+            threads::sleep(threads::since(began).min(FREEING_PAUSE_MAX));
+            Ok(())
+        })
     }
 
     /// Writes at the end of a new file.

@@ -146,5 +146,8 @@ pub const IDLE_CLOSED_MOST: Duration = Duration::from_secs(4);
 pub const LONG_SORT_BYTES: u64 = 4 << 20;
 /// A table reaches the disk this much at a time, since one large sync would hold up the log's.
 pub const DISK_BYTES: usize = 512 << 10;
+/// A deleted table gives back this much at a time. After each step comes a pause as long as the step, up to a bound.
+pub const FREED_TOGETHER_BYTES: u64 = 2 << 20;
+pub const FREEING_PAUSE_MAX: Duration = Duration::from_millis(2);
 
 const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);

@@ -186,3 +186,15 @@ fn rows_that_shorter_ones_replace_free_their_space_after_a_restart_too() {
         if restarts { checked.reopened() } else { checked }.wait_for_space();
     }
 }
+
+#[test]
+fn a_large_file_that_is_removed_stays_whole_under_a_second_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = crate::folder::Folder::open(&disk(dir.path()), "store", |_| Ok(())).unwrap();
+    folder.create("first").unwrap().set_length(9 << 20).unwrap();
+    fs::hard_link(folder.path("first"), folder.path("second")).unwrap();
+    folder.remove_gradually("first").unwrap();
+    assert_eq!(size(&folder.path("second")), 9 << 20);
+    folder.remove_gradually("second").unwrap();
+    assert!(!folder.has("first").unwrap() && !folder.has("second").unwrap());
+}

@@ -433,7 +433,7 @@ impl Tables {
     /// If it stays, the next opening of the store deletes it.
     pub fn remove_file(&self, id: u64) {
         self.caches.close_file(id);
-        self.folder.remove(&file_name(id)).ok();
+        self.folder.remove_gradually(&file_name(id)).ok();
     }
 
     #[cfg(test)]
