@@ -114,7 +114,7 @@ pub const TIER_RATIO: u64 = 3;
 /// The oldest run is merged once this part of it may be dead, which keeps the store within 1.2 times its live
 /// data. While it was merged only lately the looser part holds, or a small, busy store would do little else.
 pub const TIGHT_PART: u64 = 6;
-pub const LOOSE_PART: u64 = 2;
+pub const LOOSE_PART: u64 = 1;
 pub const LOOSE_FOR: Duration = Duration::from_secs(60);
 /// Samples may miss some of what is dead, so this part is enough for the tight bound to hold.
 pub const SHOWN_PART: u64 = 8;

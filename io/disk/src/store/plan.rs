@@ -58,7 +58,7 @@ mod tests {
             assert!(!should_merge_all(&[9000, newer], (0, 0), 1, LOOSE_FOR));
             assert!(!should_merge_all(&[9000, newer], (deleted, newer), 1, Duration::ZERO));
             assert!(!should_merge_all(&[9000, newer / 2], (deleted / 2, newer / 2), 1, LOOSE_FOR));
-            assert!(should_merge_all(&[9000, newer * 3], (deleted * 3, 0), 1, Duration::ZERO));
+            assert!(should_merge_all(&[9000, newer * 5], (deleted * 5, 0), 1, Duration::ZERO));
         }
     }
 
