@@ -83,7 +83,9 @@ pub struct Log {
     /// Only one thread writes these, and another sees its rows' slots through whatever handed it the clone.
     slots: Arc<[AtomicU64]>,
     used_slots: usize,
-    order: Arc<Order>,
+    order: Order,
+    /// For each space, the chunks from its first row through its last.
+    extents: [Range<usize>; Space::COUNT],
     /// The memory that it takes.
     pub bytes: usize,
     /// The keys of [`Space::Data`] that have a value.
@@ -98,8 +100,19 @@ impl Default for Log {
 
 impl Log {
     fn for_keys(count: usize) -> Self {
-        let (chunks, closed, open, unfiled, used_slots, order, bytes, keys) = Default::default();
-        Self { slots: empty_slots(2 * count), chunks, closed, open, unfiled, used_slots, order, bytes, keys }
+        let (chunks, closed, open, unfiled, used_slots, order, extents, bytes, keys) = Default::default();
+        Self {
+            slots: empty_slots(2 * count),
+            chunks,
+            closed,
+            open,
+            unfiled,
+            used_slots,
+            order,
+            extents,
+            bytes,
+            keys,
+        }
     }
 
     /// An empty log, whose table need not grow until it has more keys than this one.
@@ -114,6 +127,8 @@ impl Log {
         let header = [0, stamp as u32, lengths.0 as u32, lengths.1 as u32].map(u32::to_le_bytes);
         let offset = self.open.len();
         self.unfiled.push((key.hash, offset));
+        let extent = &mut self.extents[key.space as usize];
+        *extent = if extent.end == 0 { self.closed } else { extent.start }..self.closed + 1;
         self.open.extend_from_slice(header.as_flattened());
         self.open.extend_from_slice(key.bytes);
         self.open.extend_from_slice(value.unwrap_or_default());
@@ -195,8 +210,10 @@ impl Log {
         Logged::at(self.chunk(chunk), offset)
     }
 
-    pub fn rows(&self, chunks: Range<usize>) -> impl Iterator<Item = (Place, Logged<'_>)> {
-        chunks.flat_map(|number| {
+    /// Those of one space.
+    pub fn rows(&self, space: Space, chunks: Range<usize>) -> impl Iterator<Item = (Place, Logged<'_>)> {
+        let extent = &self.extents[space as usize];
+        let all = (chunks.start.max(extent.start)..chunks.end.min(extent.end)).flat_map(|number| {
             let (chunk, mut offset) = (self.chunk(number), 0);
             prefetch::value(chunk);
             iter::from_fn(move || {
@@ -205,7 +222,8 @@ impl Log {
                 offset += row.length();
                 Some((place, row))
             })
-        })
+        });
+        all.filter(move |(_, row)| row.space == space)
     }
 
     /// The value keeps the whole chunk alive.

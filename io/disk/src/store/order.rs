@@ -69,9 +69,21 @@ struct Array {
     end: usize,
 }
 
-/// All clones of a log share this. Each uses the arrays that end within its own chunks.
 #[derive(Default)]
-pub struct Order([Mutex<Vec<Array>>; Space::COUNT]);
+pub struct Order {
+    /// All clones of a log share these. Each uses the arrays that end within its own chunks.
+    shared: Arc<[Mutex<Vec<Array>>; Space::COUNT]>,
+    /// Those of clients' keys as they were when this clone was made. Once they have been merged with later rows, it would
+    /// otherwise have to search all their chunks row by row.
+    inherited: Vec<Array>,
+}
+
+impl Clone for Order {
+    fn clone(&self) -> Self {
+        let inherited = self.shared[Space::Data as usize].try_lock().map(|arrays| arrays.clone());
+        Self { shared: self.shared.clone(), inherited: inherited.unwrap_or_default() }
+    }
+}
 
 impl Order {
     /// Where the newest row of each key lies. The span must not be empty.
@@ -132,7 +144,7 @@ impl Order {
 
     /// Sorts the log's new chunks, unless that would take long and it may not.
     fn catch_up(&self, log: &Log, space: Space, may_wait: bool) -> Option<SmallVec<[Array; 16]>> {
-        let arrays = &self.0[space as usize];
+        let arrays = &self.shared[space as usize];
         let mut arrays = if may_wait { lock(arrays) } else { arrays.try_lock().ok()? };
         let new = arrays.last().map_or(0, |array| array.end)..log.chunks();
         if new.len() > LOOP_CHUNKS && !may_wait {
@@ -150,7 +162,10 @@ impl Order {
                 _ => arrays.push(Array { items: Arc::new(newest), end: log.chunks() }),
             }
         }
-        Some(arrays.iter().take_while(|array| array.end <= log.chunks()).cloned().collect())
+        let choices = [&arrays[..], if space == Space::Data { &self.inherited } else { &[] }];
+        let usable =
+            choices.map(|arrays| &arrays[..arrays.partition_point(|array| array.end <= log.chunks())]);
+        usable.into_iter().max_by_key(|arrays| arrays.last().map(|array| array.end)).map(SmallVec::from)
     }
 }
 
@@ -168,7 +183,7 @@ fn items(
     chunks: Range<usize>,
     is_wanted: impl Fn(&[u8]) -> bool,
 ) -> impl Iterator<Item = Item> {
-    let rows = log.rows(chunks).filter(move |(_, row)| row.space == space && is_wanted(row.key));
+    let rows = log.rows(space, chunks).filter(move |(_, row)| is_wanted(row.key));
     rows.map(|(place, row)| Item { head: Head::of(row.key), place })
 }
 
