@@ -51,7 +51,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
     });
     let mut sieves = Sieves::new(uncached.share_bytes());
     while !stop.is_raised() {
-        let mut idle = !sieves.fit(&shared.version(), &uncached);
+        let mut idle = !sieves.fit(shared, &uncached);
         for work in &mut work {
             match work.advance(shared, &uncached, stop) {
                 Ok(worked) => idle &= !worked,

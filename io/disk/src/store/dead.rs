@@ -21,8 +21,9 @@ pub fn hidden_bytes(uncached: &Tables, runs: &[Run]) -> io::Result<u64> {
             let key = uncached.key_at(table, offset as f64 / table.facts.bytes as f64)?;
             if let Some(key) = key.filter(|key| runs[at].piece_around(key).is_some()) {
                 let probe = Probe::new(&key);
-                let found = runs[at + 1..].iter().find_map(|run| run.get(uncached, &probe).transpose());
-                let is_cut_off = || Ok::<_, io::Error>(runs[at].get(uncached, &probe)? == Some(None));
+                let found =
+                    runs[at + 1..].iter().find_map(|run| run.get(uncached, &probe, false).transpose());
+                let is_cut_off = || Ok::<_, io::Error>(runs[at].get(uncached, &probe, false)? == Some(None));
                 if found.transpose()?.is_some() || table.facts.space == Space::Once && is_cut_off()? {
                     hidden += stride;
                 }

@@ -10,7 +10,6 @@ use super::buffer::Buffer;
 use super::deferred::Beneath;
 use super::key::Key;
 use super::merge::{Source, around, merged};
-use super::run::Run;
 use super::shared::View;
 use super::table::{Probe, Tables};
 
@@ -59,15 +58,11 @@ impl Layers<'_> {
         }
         let (runs, may_wait) = (&self.view.version.spaces[space as usize], self.tables.may_wait);
         let runs = move |part: Span| {
-            let tag = Probe::of_tag(&part).filter(|_| space == Space::Data);
-            let may_have = |run: &&Run| {
-                tag.as_ref()
-                    .is_none_or(|tag| run.pieces_in(&part).iter().any(|it| it.table.may_have_tag(&part, tag)))
+            let places = match Probe::of_tag(&part).filter(|_| space == Space::Data) {
+                Some(tag) => self.view.version.screens[space as usize].pass(&tag, part.end.as_deref()),
+                None => (0..runs.len()).collect(),
             };
-            merged(
-                runs.iter().filter(may_have).map(|run| run.scan(self.tables, part.clone(), reverse)),
-                reverse,
-            )
+            merged(places.iter().map(|&at| runs[at].scan(self.tables, part.clone(), reverse)), reverse)
         };
         let saved = move |part: Span| match &self.view.frozen {
             Some(frozen) => {

@@ -10,10 +10,10 @@ use countersign_types::disk::Space;
 use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::cutoffs::Cutoffs;
 use super::run::{Piece, Run};
+use super::screens::Screens;
 use super::table::{Facts, Probe, ReleasedFacts, Table, Tables, file_name};
 use crate::folder::{DRAFT, Folder, damaged};
 use crate::limits::*;
@@ -155,6 +155,7 @@ impl Manifest {
 #[derive(Clone, Default)]
 pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
+    pub screens: Arc<[Screens; Space::COUNT]>,
     pub lost: Vec<(Space, Span)>,
     pub cutoffs: Cutoffs,
     /// Of all its files.
@@ -183,16 +184,9 @@ impl Version {
     pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
         let (probe, is_data) = (Probe::new(key), space == Space::Data);
         let runs = &self.spaces[space as usize];
-        // Aiming at all runs first lets the processor wait for all their filters at once.
-        let mut aims: SmallVec<[_; RUNS_UNPACED]> = SmallVec::new();
-        aims.extend(runs.iter().enumerate().rev().filter_map(|(at, run)| Some((at, run.aim(&probe)?))));
-        let get = |&(at, (piece, section)): &(usize, (&Piece, usize))| {
-            // Clients mostly read keys that exist, so a filter of the oldest run that has to come from the disk only adds a read.
-            let about_rows = || runs[at].0.len() as u64 * piece.table.facts.rows;
-            let use_filter = at > 0 || !is_data || tables.can_cache_filters(about_rows());
-            piece.get(tables, section, &probe, use_filter).transpose()
-        };
-        let found = aims.iter().find_map(get).transpose()?;
+        // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.
+        let get = |&at: &usize| runs[at].get(tables, &probe, at == 0 && is_data).transpose();
+        let found = self.screens[space as usize].pass(&probe, None).iter().rev().find_map(get).transpose()?;
         is_data.then(|| tables.absences.note(found.is_none()));
         Ok(found.flatten())
     }
@@ -201,8 +195,9 @@ impl Version {
         self.spaces.iter().flatten().flat_map(Run::tables)
     }
 
-    /// Brings the totals and the pieces' cut-offs up to date.
+    /// Brings the screens, the totals and the pieces' cut-offs up to date.
     pub fn add_up(&mut self, tables: &Tables) {
+        self.screens = Arc::new(self.spaces.each_ref().map(|runs| Screens::new(runs)));
         let pieces = self.spaces[Space::Once as usize].iter_mut().flat_map(|run| &mut run.0);
         pieces.for_each(|piece| piece.cutoffs = self.cutoffs.clone());
         let ids = self.spaces[Space::Once as usize].iter().flat_map(Run::tables).map(|it| it.filter_bytes);

@@ -37,6 +37,7 @@ mod rest;
 mod run;
 mod salvage;
 mod sample;
+mod screens;
 mod shared;
 mod sieves;
 mod sink;

@@ -47,17 +47,6 @@ impl Piece {
         *self.start <= *key && *key < *self.end
     }
 
-    pub fn get(
-        &self,
-        tables: &Tables,
-        section: usize,
-        probe: &Probe,
-        use_filter: bool,
-    ) -> io::Result<Option<Option<ByteView>>> {
-        let found = tables.get((&self.table, section), probe, use_filter)?;
-        Ok(found.map(|value| self.cutoffs.spare(probe.key, self.table.facts.sweep(), value)))
-    }
-
     /// The part of a span that lies within this piece.
     fn clip(&self, span: &Span) -> Span {
         self.span().intersection(span)
@@ -108,14 +97,14 @@ impl Run {
         self.tables().map(|table| table.facts.bytes).sum()
     }
 
-    /// The piece and the section where a key belongs.
-    #[inline]
-    pub fn aim(&self, probe: &Probe) -> Option<(&Piece, usize)> {
-        self.piece_around(probe.key).map(|piece| (piece, piece.table.aim(probe)))
-    }
-
-    pub fn get(&self, tables: &Tables, probe: &Probe) -> io::Result<Option<Option<ByteView>>> {
-        self.aim(probe).map_or(Ok(None), |(piece, at)| piece.get(tables, at, probe, true))
+    /// Where the key is `likely` to be, a filter that has to come from the disk would only add a read.
+    pub fn get(&self, tables: &Tables, probe: &Probe, likely: bool) -> io::Result<Option<Option<ByteView>>> {
+        let Some(piece) = self.piece_around(probe.key) else {
+            return Ok(None);
+        };
+        let about_rows = self.0.len() as u64 * piece.table.facts.rows;
+        let found = tables.get(&piece.table, probe, !likely || tables.can_cache_filters(about_rows))?;
+        Ok(found.map(|value| piece.cutoffs.spare(probe.key, piece.table.facts.sweep(), value)))
     }
 
     pub fn pieces_in(&self, span: &Span) -> &[Piece] {

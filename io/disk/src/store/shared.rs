@@ -132,6 +132,15 @@ impl Shared {
         Ok(())
     }
 
+    /// Lets readers use the filters that the tables hold now, and frees those that they have let go.
+    pub fn renew_screens(&self) {
+        let _committing = lock(&self.committing);
+        let old = self.version();
+        let mut new = Version::clone(&old);
+        new.add_up(&self.tables);
+        lock(&self.view).version = Arc::new(new);
+    }
+
     pub fn delete_retired_tables(&self) {
         self.retired_tables.take_unshared().into_iter().for_each(|table| self.tables.delete(table));
     }

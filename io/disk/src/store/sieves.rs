@@ -9,6 +9,7 @@ use countersign_types::disk::Space;
 
 use super::manifest::{SPACES, Version};
 use super::run::Run;
+use super::shared::Shared;
 use super::table::Tables;
 use crate::limits::*;
 
@@ -93,7 +94,8 @@ impl Sieves {
 
     /// Brings some tables into line with the plan, and returns whether more are due. A filter is folded anew only
     /// when all take clearly too much or too little, or a plan that wavers would have them read again and again.
-    pub fn fit(&mut self, version: &Version, uncached: &Tables) -> bool {
+    pub fn fit(&mut self, shared: &Shared, uncached: &Tables) -> bool {
+        let (version, mut has_dropped) = (&shared.version(), false);
         let (choices, planned_bytes) = self.plan(version, uncached);
         let allowed_bytes = (planned_bytes + planned_bytes / 8).clamp(self.usual_bytes, self.most_bytes);
         let (mut bytes, mut loads): (usize, _) = (version.tables().map(|table| table.sieve_bytes()).sum(), 0);
@@ -107,6 +109,7 @@ impl Sieves {
                 Some(held) => held > fold && after_bytes <= allowed_bytes - allowed_bytes / 8,
             };
             if fold == DROPPED {
+                has_dropped |= table.fold().is_some();
                 table.hold(None);
             } else if is_due && loads < SIEVES_PER_STEP && !self.unreadable.contains(&table.facts.id) {
                 let sieve = uncached.read_sieve(table, fold).ok();
@@ -115,6 +118,9 @@ impl Sieves {
                 loads += 1;
             }
             bytes = others_bytes + table.sieve_bytes();
+        }
+        if has_dropped || loads > 0 {
+            shared.renew_screens();
         }
         uncached.share_memory(version.tables().map(|table| &**table));
         loads == SIEVES_PER_STEP

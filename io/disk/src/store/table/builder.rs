@@ -30,7 +30,6 @@ struct Ended {
     start: Vec<u8>,
     rows_end: u32,
     index: Vec<u8>,
-    filter: Vec<u8>,
 }
 
 /// A table being written. Until a manifest names it, it is an orphan that the next opening deletes.
@@ -47,6 +46,7 @@ pub struct Builder<'a> {
     /// The start and the offset of each block in this section.
     blocks: Vec<(Vec<u8>, u32)>,
     starts_bytes: usize,
+    /// For the whole table's filters.
     hashes: Vec<u64>,
     small: SmallRows,
     sections: Vec<Ended>,
@@ -104,7 +104,7 @@ impl<'a> Builder<'a> {
         block::push_row(&mut self.block, shared, key, value);
         self.block_rows += 1;
         // A listing within one tag then opens only the runs that have it.
-        let is_new = |tag: &&[u8]| self.hashes.is_empty() || !self.last_key.starts_with(tag);
+        let is_new = |tag: &&[u8]| !self.last_key.starts_with(tag);
         if self.facts.space == Space::Data {
             let tag = keys::tag(key).filter(is_new);
             self.hashes.extend(tag.map(filter::hash));
@@ -140,12 +140,11 @@ impl<'a> Builder<'a> {
 
     fn end_section(&mut self) {
         self.smalls.push(mem::take(&mut self.small).end(&mut self.hashes));
-        let (index, filter) = (codec::encode(&Index::new(&self.blocks)), filter::build(&self.hashes));
+        let index = codec::encode(&Index::new(&self.blocks));
         let start = mem::take(&mut self.blocks[0].0);
-        self.sections.push(Ended { start, rows_end: self.output.end, index, filter });
+        self.sections.push(Ended { start, rows_end: self.output.end, index });
         self.blocks.clear();
         self.starts_bytes = 0;
-        self.hashes.clear();
     }
 
     /// Makes the file's contents durable. It must have an entry.
@@ -154,22 +153,25 @@ impl<'a> Builder<'a> {
         if !self.blocks.is_empty() {
             self.end_section();
         }
-        let sieve = Sieve::new(1, &Vec::from_iter(self.sections.iter().map(|section| &section.filter)));
+        let filters = filter::build(&mem::take(&mut self.hashes), self.sections.len());
+        let filters = Vec::from_iter(filters.chunks(filters.len() / self.sections.len()));
+        let sieve = Sieve::new(1, &filters);
         let Self { mut output, mut facts, cipher, .. } = self;
         let write =
             |small: Option<SmallRows>| small.map(|it| it.write(&mut output, cipher.as_ref())).transpose();
         let mut smalls = self.smalls.into_iter().map(write).collect::<io::Result<Vec<_>>>()?;
         smalls.truncate(smalls.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
         smalls.shrink_to_fit();
-        let write = |Ended { start, rows_end, index, filter }| {
+        let write = |(Ended { start, rows_end, index }, filter): (_, &[u8])| {
             let mut add = |mut contents: Vec<u8>| {
                 let at = output.end;
                 output.add(&mut contents, cipher.as_ref(), false).map(|_| at)
             };
-            let (index_at, filter_at) = (add(index)?, add(filter)?);
+            let (index_at, filter_at) = (add(index)?, add(filter.to_vec())?);
             Ok((start, Section { rows_end, index_at, filter_at, filter_end: output.end }))
         };
-        let sections = Index::new(&self.sections.into_iter().map(write).collect::<io::Result<Vec<_>>>()?);
+        let sections =
+            Index::new(&self.sections.into_iter().zip(filters).map(write).collect::<io::Result<Vec<_>>>()?);
         facts.format = Format::Tagged { sections_at: output.end, keying: facts.keying(), sweep };
         output.add(&mut codec::encode(&(&sections, &smalls)), cipher.as_ref(), false)?;
         output.append(&facts.trailer())?;

@@ -1,5 +1,7 @@
 //! A Bloom filter in which all of a key's bits lie in one cache line. About one absent key in 300 passes.
 
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A lookup asks the filters of some ten runs, and each that passes in error costs a read. A filter of any length can be read.
@@ -32,12 +34,22 @@ fn bits(hash: u64, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
     })
 }
 
-/// There must be a key.
-pub fn build(hashes: &[u64]) -> Vec<u8> {
-    let bytes = (hashes.len() * BITS_PER_KEY).div_ceil(8).next_multiple_of(LINE_BYTES);
-    let mut filter = vec![0; bytes];
-    hashes.iter().flat_map(|&hash| bits(hash, bytes)).for_each(|(at, mask)| filter[at] |= mask);
-    filter
+/// Which of a table's filters has a hash, where they are shared out by hash. So a lookup need not search for its section
+/// before it asks.
+#[inline]
+pub fn part(hash: u64, parts: usize) -> usize {
+    ((hash >> 32) as u32 % parts as u32) as usize
+}
+
+/// This many filters of one length, end to end. There must be a key.
+pub fn build(hashes: &[u64], parts: usize) -> Vec<u8> {
+    let bytes = (hashes.len() * BITS_PER_KEY).div_ceil(8 * parts).next_multiple_of(LINE_BYTES);
+    let mut filters = vec![0; parts * bytes];
+    for &hash in hashes {
+        let filter = &mut filters[part(hash, parts) * bytes..];
+        bits(hash, bytes).for_each(|(at, mask)| filter[at] |= mask);
+    }
+    filters
 }
 
 /// It tests all the bits, since the processor cannot guess at which one it could stop.
@@ -48,11 +60,22 @@ pub fn may_hold(filter: &[u8], hash: u64) -> bool {
 
 /// All of one table's filters, in memory. Neighbouring lines may be folded into one, which passes every key that either
 /// did. That needs neither the keys nor another format, and half a filter still stops 24 absent keys of 25.
+#[derive(Clone)]
 pub struct Sieve {
     pub fold: usize,
-    lines: Vec<Line>,
-    /// For each section, its first line here, and the length of its filter in the file.
-    sections: Vec<(u32, u32)>,
+    lines: Arc<[Line]>,
+    layout: Layout,
+}
+
+#[derive(Clone)]
+enum Layout {
+    /// For each filter, its first line here, and its length in the file.
+    Uneven(Arc<[(u32, u32)]>),
+    Even {
+        count: u32,
+        lines: u32,
+        filter_bytes: u32,
+    },
 }
 
 #[repr(align(64))]
@@ -60,28 +83,43 @@ struct Line([u8; LINE_BYTES]);
 
 impl Sieve {
     pub fn new(fold: usize, filters: &[impl AsRef<[u8]>]) -> Self {
-        let count = filters.iter().map(|it| it.as_ref().len().div_ceil(fold * LINE_BYTES)).sum();
-        let (mut lines, mut sections) = (Vec::with_capacity(count), Vec::with_capacity(filters.len()));
+        let (mut lines, mut places) = (Vec::new(), Vec::new());
         for filter in filters.iter().map(AsRef::as_ref) {
-            sections.push((lines.len() as u32, filter.len() as u32));
+            places.push((lines.len() as u32, filter.len() as u32));
             let join =
                 |all: [u8; LINE_BYTES], line: &[u8; LINE_BYTES]| std::array::from_fn(|at| all[at] | line[at]);
             lines.extend(
                 filter.as_chunks().0.chunks(fold).map(|some| Line(some.iter().fold([0; LINE_BYTES], join))),
             );
         }
-        Self { fold, lines, sections }
+        let (count, filter_bytes) = (places.len() as u32, places[0].1);
+        let layout = match places.iter().all(|place| place.1 == filter_bytes) {
+            true => Layout::Even { count, lines: lines.len() as u32 / count, filter_bytes },
+            false => Layout::Uneven(places.into()),
+        };
+        Self { fold, lines: lines.into(), layout }
     }
 
     #[inline]
-    pub fn line(&self, section: usize, hash: u64) -> &[u8; LINE_BYTES] {
-        let (first, filter_bytes) = self.sections[section];
+    pub fn count(&self) -> usize {
+        match &self.layout {
+            Layout::Uneven(places) => places.len(),
+            Layout::Even { count, .. } => *count as usize,
+        }
+    }
+
+    #[inline]
+    pub fn line(&self, filter: usize, hash: u64) -> &[u8; LINE_BYTES] {
+        let (first, filter_bytes) = match self.layout {
+            Layout::Uneven(ref places) => places[filter],
+            Layout::Even { lines, filter_bytes, .. } => (filter as u32 * lines, filter_bytes),
+        };
         &self.lines[first as usize + line(hash, filter_bytes as usize) / self.fold].0
     }
 
     #[inline]
-    pub fn may_hold(&self, section: usize, hash: u64) -> bool {
-        may_hold(self.line(section, hash), hash)
+    pub fn may_hold(&self, filter: usize, hash: u64) -> bool {
+        may_hold(self.line(filter, hash), hash)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -93,11 +131,11 @@ impl Sieve {
 fn every_key_passes_and_few_others_do() {
     let hashes: Vec<_> = (0..40_000_u32).map(|number| hash(&number.to_be_bytes())).collect();
     let (held, others) = hashes.split_at(2000);
-    let filter = build(held);
+    let filter = build(held, 1);
     assert!(held.iter().all(|&hash| may_hold(&filter, hash)));
     assert!(others.iter().filter(|&&hash| may_hold(&filter, hash)).count() < others.len() / 200);
     for (fold, most_percent) in [(1, 1), (2, 5), (3, 17), (4, 34)] {
-        let sieve = Sieve::new(fold, &[&build(others), &filter]);
+        let sieve = Sieve::new(fold, &[&build(others, 1), &filter]);
         assert!(held.iter().all(|&hash| sieve.may_hold(1, hash)));
         assert!(
             others.iter().filter(|&&hash| sieve.may_hold(1, hash)).count()

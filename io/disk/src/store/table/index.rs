@@ -15,7 +15,7 @@ pub struct Index<Place> {
     pub places: Vec<Place>,
 }
 
-impl<Place: Copy> Index<Place> {
+impl<Place: Clone> Index<Place> {
     /// Each part holds the keys from its start up to the next part's. The first also takes all lower keys.
     pub fn new(parts: &[(Vec<u8>, Place)]) -> Self {
         let starts = &parts[1..];
@@ -28,7 +28,7 @@ impl<Place: Copy> Index<Place> {
             suffixes.extend_from_slice(&start[prefix.len()..]);
             suffix_ends.push(suffixes.len() as u32);
         }
-        Self { prefix, suffixes, suffix_ends, places: parts.iter().map(|(_, place)| *place).collect() }
+        Self { prefix, suffixes, suffix_ends, places: parts.iter().map(|(_, place)| place.clone()).collect() }
     }
 
     /// The number of the part where a key belongs.

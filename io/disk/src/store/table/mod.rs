@@ -1,7 +1,7 @@
 //! Sorted, immutable files.
 //!
 //! ```text
-//! blocks of rows | copies of small rows | each section's index of blocks, and its filter | the index of sections | if encrypted, its keying
+//! blocks of rows | copies of small rows | each section's index of blocks, and a filter | the index of sections | if encrypted, its keying
 //! ```
 //!
 //! The manifest says where the index of sections begins, and it stays in memory. So finding a row takes two searches and a
@@ -38,10 +38,11 @@ use crate::encryption::{Cipher, Keying};
 use crate::file_system::Access;
 use crate::folder::{Folder, damaged, is_damage};
 use crate::limits::*;
-pub use block::sound_blocks;
+pub use block::{sound_blocks, start};
 pub use builder::Builder;
 pub use filter::Sieve;
-use index::{Index, Section};
+pub use index::Index;
+use index::Section;
 pub use lent::Lent;
 use reading::Reading;
 pub use released::ReleasedFacts;
@@ -128,7 +129,8 @@ enum Format {
     Plain {
         sections_at: u32,
     },
-    /// In [`Space::Data`] its filters also hold its keys' tags, and it may have copies of [small] rows. It is encrypted if it has a keying.
+    /// Its filters are shared out [by hash](filter::part), not by section. In [`Space::Data`] they also hold
+    /// its keys' tags, and it may have copies of [small] rows. It is encrypted if it has a keying.
     Tagged {
         sections_at: u32,
         keying: Option<Keying>,
@@ -215,23 +217,30 @@ impl Table {
         self.sieve().as_ref().map_or(0, Sieve::memory_bytes)
     }
 
-    /// The section where a key belongs. The processor begins to fetch the key's line of that section's filter.
-    #[inline]
-    pub fn aim(&self, probe: &Probe) -> usize {
-        let Reader::Current(sections) = &self.reader else { return 0 };
-        let at = sections.find(probe.key);
-        self.sieve().iter().for_each(|sieve| prefetch::line(sieve.line(at, probe.filter_hash)));
-        at
+    /// Its filters, if they are in memory and can be asked without the key.
+    pub fn screen(&self) -> Option<Screen> {
+        let sieve = self.sieve().clone().filter(|_| matches!(self.facts.format, Format::Tagged { .. }))?;
+        Some(Screen { sieve, has_small_rows: !self.smalls.is_empty() })
     }
+}
 
-    /// False only if it has no key in `span`, which lies within the `tag`. It reads nothing.
-    pub fn may_have_tag(&self, span: &Span, tag: &Probe) -> bool {
-        let (Reader::Current(sections), Format::Tagged { .. }, Some(sieve), Some(end)) =
-            (&self.reader, self.facts.format, &*self.sieve(), &span.end)
-        else {
-            return true;
-        };
-        (sections.find(&span.start)..=sections.find(end)).any(|at| sieve.may_hold(at, tag.filter_hash))
+#[derive(Clone)]
+pub struct Screen {
+    sieve: Sieve,
+    has_small_rows: bool,
+}
+
+impl Screen {
+    /// The processor begins to fetch a line. The result then tells whether the table may have the key, or the tag.
+    #[inline]
+    pub fn ask(&self, probe: &Probe) -> impl Fn() -> bool + use<'_> {
+        let hash = probe.filter_hash;
+        let line = self.sieve.line(filter::part(hash, self.sieve.count()), hash);
+        prefetch::line(line);
+        move || {
+            filter::may_hold(line, hash)
+                || self.has_small_rows && filter::may_hold(line, filter::of_small_row(hash))
+        }
     }
 }
 
@@ -463,46 +472,58 @@ impl Tables {
         rows * filter::BITS_PER_KEY as u64 / 8 <= self.caches.bytes() / 3
     }
 
-    /// The key's value or its tombstone, if the table has either. `at` is what [`Table::aim`] gave.
+    /// The key's value or its tombstone, if the table has either.
     pub fn get(
         &self,
-        (table, at): (&Table, usize),
+        table: &Table,
         probe: &Probe,
         use_filter: bool,
     ) -> io::Result<Option<Option<ByteView>>> {
         let found = match &table.reader {
-            Reader::Current(sections) => self.get_in(table, (sections, at), probe, use_filter),
+            Reader::Current(sections) => self.get_in(table, sections, probe, use_filter),
             Reader::Released(_) if !self.may_wait => Err(ErrorKind::WouldBlock.into()),
             Reader::Released(file) => file.get(table.facts.space, probe.key),
         };
         found.map_err(|error| self.suspect(table.facts.id, error))
     }
 
+    /// Asks the filter for a hash whose key belongs in the section `at`. Without a sieve it reads that filter.
+    fn may_hold(
+        &self,
+        (table, sieve): (&Table, Option<&Sieve>),
+        (sections, at): (&Index<Section>, usize),
+        hash: u64,
+    ) -> io::Result<bool> {
+        let is_by_hash = matches!(table.facts.format, Format::Tagged { .. });
+        let at = if is_by_hash { filter::part(hash, sections.places.len()) } else { at };
+        match sieve {
+            Some(sieve) => Ok(sieve.may_hold(at, hash)),
+            None => self.reading(table).filter_of(sections.places[at]).map(|it| filter::may_hold(&it, hash)),
+        }
+    }
+
     fn get_in(
         &self,
         table: &Table,
-        (sections, at): (&Index<Section>, usize),
+        sections: &Index<Section>,
         probe: &Probe,
         use_filter: bool,
     ) -> io::Result<Option<Option<ByteView>>> {
-        let (reading, section) = (self.reading(table), sections.places[at]);
-        let small = table.smalls.get(at).copied().flatten();
-        let ask = |may_hold: &dyn Fn(u64) -> bool| {
-            let hash = probe.filter_hash;
-            let passes = [small.is_some() && may_hold(filter::of_small_row(hash)), may_hold(hash)];
-            // A second look, at another line, stops most of the keys that a folded filter passes in error.
-            let tag =
-                (passes != [false; 2] && table.facts.has_tags()).then(|| keys::tag(probe.key)).flatten();
-            if tag.is_none_or(|tag| may_hold(filter::hash(tag))) { passes } else { [false; 2] }
+        let (reading, at, hash) = (self.reading(table), sections.find(probe.key), probe.filter_hash);
+        let (section, small, sieve) =
+            (sections.places[at], table.smalls.get(at).copied().flatten(), table.sieve().clone());
+        let may_hold = |hash| self.may_hold((table, sieve.as_ref()), (sections, at), hash);
+        let [may_be_small, may_be_other] = match sieve.is_some() || use_filter {
+            true => [small.is_some() && may_hold(filter::of_small_row(hash))?, may_hold(hash)?],
+            false => [!self.caches.small_warmth.is_cold(), true],
         };
-        let sieved = table.sieve().as_ref().map(|sieve| ask(&|hash| sieve.may_hold(at, hash)));
-        let [may_be_small, may_be_other] = match sieved {
-            Some(passes) => passes,
-            None if use_filter => {
-                reading.filter_of(section).map(|it| ask(&|hash| filter::may_hold(&it, hash)))?
-            }
-            None => [!self.caches.small_warmth.is_cold(), true],
-        };
+        // A second look, at another line, stops most of the keys that a folded filter passes in error.
+        if sieve.as_ref().is_some_and(|it| it.fold > 1)
+            && let Some(tag) = keys::tag(probe.key).filter(|_| table.facts.has_tags())
+            && !may_hold(filter::hash(tag))?
+        {
+            return Ok(None);
+        }
         if let Some(small) = small.filter(|_| may_be_small)
             && let found @ Some(_) =
                 (Reading { warmth: &self.caches.small_warmth, ..reading }).get(small, probe.key)?
@@ -538,15 +559,18 @@ impl Tables {
     pub fn about_row_bytes(&self, table: &Table, probe: &Probe) -> Option<usize> {
         let mean_bytes = (table.facts.bytes / table.facts.rows) as usize;
         let Reader::Current(sections) = &table.reader else { return Some(mean_bytes) };
-        if table.sieve().as_ref().is_some_and(|it| !it.may_hold(sections.find(probe.key), probe.filter_hash))
-        {
+        let place = (sections, sections.find(probe.key));
+        if !self.may_hold((table, table.sieve().as_ref()), place, probe.filter_hash).unwrap_or(true) {
             return None;
         }
         // A large row has a block to itself. Whoever reads the row meets any error again.
         let row_bytes =
             |block: usize| if block > 2 * self.block_bytes() { block } else { block.min(mean_bytes) };
-        let block = self.reading(table).block_bytes(sections, probe.key, probe.filter_hash);
-        block.map_or(Some(mean_bytes), |block| block.map(row_bytes))
+        Some(
+            self.reading(table)
+                .locate(sections, probe.key)
+                .map_or(mean_bytes, |block| row_bytes(block.len())),
+        )
     }
 
     /// The key of a row that lies about this far into a table, from 0 up to 1. An outdated table cannot tell.

@@ -17,7 +17,7 @@ use super::super::merge::Source;
 use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
 use super::warmth::Warmth;
-use super::{Entry, Facts, Tables, file_name, filter};
+use super::{Entry, Facts, Tables, file_name};
 use crate::encryption::Cipher;
 use crate::faults;
 use crate::file_system::{Access, Caching, File, Hint};
@@ -228,13 +228,6 @@ impl<'a> Reading<'a> {
     fn locate_in(self, section: Section, key: &[u8]) -> io::Result<Range<u32>> {
         let blocks = self.blocks_of(section)?;
         Ok(extent(&blocks, blocks.find(key), section))
-    }
-
-    /// The size of the block that holds a key, unless the filter rules the key out.
-    pub fn block_bytes(self, sections: &Index<Section>, key: &[u8], hash: u64) -> io::Result<Option<usize>> {
-        let section = sections.places[sections.find(key)];
-        let may_hold = filter::may_hold(&self.filter_of(section)?, hash);
-        may_hold.then(|| Ok(self.locate_in(section, key)?.len())).transpose()
     }
 
     /// The rows of the block that lies at this offset.

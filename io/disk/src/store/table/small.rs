@@ -27,7 +27,7 @@ pub struct SmallRows {
     /// The start and the contents of each block.
     blocks: Vec<(Vec<u8>, Vec<u8>)>,
     last_key: Vec<u8>,
-    /// Where each row's hash is among those of the section's filter.
+    /// Where each row's hash is among those of the table's filters.
     hashes_at: Vec<usize>,
     bytes: usize,
     section_bytes: usize,
@@ -58,7 +58,7 @@ impl SmallRows {
         self.bytes += bytes;
     }
 
-    /// Returns the copy if it is worth keeping. The section's filter then tells its rows from the others.
+    /// Returns the copy if it is worth keeping. The filters then tell its rows from the others.
     pub fn end(self, hashes: &mut [u64]) -> Option<Self> {
         if self.is_dense || self.hashes_at.len() < LEAST_ROWS || self.bytes > self.section_bytes / MOST_PART {
             return None;

@@ -1,0 +1,52 @@
+//! Tells which runs may have a key or a tag, in as few visits to memory as that can take.
+//!
+//! An aged store has a dozen runs or more, and a new key is in none of them. Going through each run's pieces to a table,
+//! and through its lock to a filter, waits for memory about ten times for each run, one after another. So a version keeps
+//! its filters side by side, and all runs' lines are asked for before the first is looked at.
+
+use smallvec::SmallVec;
+
+use super::key::shared_bytes;
+use super::run::{Piece, Run};
+use super::table::{self, Index, Probe, Screen};
+use crate::limits::RUNS_UNPACED;
+
+/// For each run of a space that has pieces, its place among the runs and the screen of each piece.
+#[derive(Default)]
+pub struct Screens(Vec<(usize, Index<Option<Screen>>)>);
+
+impl Screens {
+    pub fn new(runs: &[Run]) -> Self {
+        let index = |run: &Run| {
+            let ends = [&[][..]].into_iter().chain(run.0.iter().map(|piece| &piece.end[..]));
+            let part = |(piece, end_before): (&Piece, _)| {
+                (table::start(&piece.start, shared_bytes(end_before, &piece.start)), piece.table.screen())
+            };
+            Index::new(&Vec::from_iter(run.0.iter().zip(ends).map(part)))
+        };
+        Self(
+            runs.iter()
+                .enumerate()
+                .filter(|(_, run)| !run.0.is_empty())
+                .map(|(at, run)| (at, index(run)))
+                .collect(),
+        )
+    }
+
+    /// The places of the runs that may have the probe's key, oldest first. A tag's keys reach up to an `end`.
+    #[inline]
+    pub fn pass(&self, probe: &Probe, end: Option<&[u8]>) -> SmallVec<[usize; 8]> {
+        let mut asked = SmallVec::<[_; RUNS_UNPACED]>::new();
+        for (at, pieces) in &self.0 {
+            let piece = pieces.find(probe.key);
+            let screen =
+                pieces.places[piece].as_ref().filter(|_| end.is_none_or(|end| pieces.find(end) == piece));
+            asked.push((*at, screen.map(|screen| screen.ask(probe))));
+        }
+        asked
+            .iter()
+            .filter(|(_, passes)| passes.as_ref().is_none_or(|passes| passes()))
+            .map(|(at, _)| *at)
+            .collect()
+    }
+}
