@@ -8,7 +8,7 @@
 
 **Causes that were left.**
 
-1. Only the leader knew the copy's pace, and a drain's leader hands over before the last step. The next one began anew, with 10 s before any ration. Now every voter follows the pace, and the copy goes on reporting it until its move has ended.
+1. Only the leader knew the copy's pace, and a drain's leader hands over before the last step. The next one began anew, with 10 s before any ration. Now every voter follows the pace, and a slow copy goes on reporting it until its move has ended.
 2. The copy weighed a second image against the entries that were left. Writers go on at half its pace, so those count twice.
 3. A ration that began with a second image was counted from the start of the last lap. Writers then owed all that they had written since, and **no write succeeded until the image was done.**
 4. Held writes are served oldest first, so a ration can go to writes whose routers have given up. Those are now refused. This was our first guess at cause 3, and no test shows it by itself.

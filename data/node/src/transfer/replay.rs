@@ -33,6 +33,10 @@ impl Replay {
         is_news
     }
 
+    pub fn is_long(&self, now: Millis) -> bool {
+        now - self.began_at >= LAP_MS
+    }
+
     /// Writers can leave a very slow copy far more to replay than the range holds. It gives up if the rest would take
     /// longer than its image and its replay have so far. The rest counts twice, since writers go on at half its pace.
     /// The leader rations them during the second image.

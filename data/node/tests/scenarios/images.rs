@@ -503,10 +503,10 @@ fn replay_under_load(pace: Pace, is_fine: fn(&Result<Reply, Failure>, Millis) ->
                 cluster.lost.extend(late.extract_if(.., |sent| is_piece(sent)));
             }
             cluster.deliver_again(&late);
-            if applied(&cluster, slow) + 32 >= applied(&cluster, leader) {
-                assert_eq!(cluster.copy(other, FIRST).unwrap().term > 1, pace.hands_over);
-                return assert!(tick > pace.slice_ticks);
-            }
+        }
+        if applied(&cluster, slow) + 32 >= applied(&cluster, leader) {
+            assert_eq!(cluster.copy(other, FIRST).unwrap().term > 1, pace.hands_over);
+            return assert!(tick > pace.slice_ticks);
         }
     }
     panic!("it was outrun for {} ticks", pace.ends_by);

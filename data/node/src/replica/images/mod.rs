@@ -299,10 +299,11 @@ impl Images {
             }
             Stage::Replaying(round, replay) if round.hold.nonce == nonce => {
                 let is_newest = copy.raft.following(turn.env).is_none_or(|leader| leader == from);
-                // Until its move ends, nothing else keeps entries or slows writers for it if it falls behind again.
+                // Nothing else keeps entries for a learner that falls behind again. A slow copy would do so before
+                // its move's last step too.
                 if is_newest
                     && copy.shape().learner != Some(copy.raft.me())
-                    && copy.shape().joint.is_none_or(|joint| joint.joining != copy.raft.me())
+                    && !(copy.shape().joint.is_some() && replay.is_long(turn.env.now()))
                     && copy.raft.is_ready()
                     && self.catch_up.is_none()
                     && copy.raft.log().last() >= commit
