@@ -59,7 +59,7 @@ impl Layers<'_> {
         let (runs, may_wait) = (&self.view.version.spaces[space as usize], self.tables.may_wait);
         let runs = move |part: Span| {
             let places = match Probe::of_tag(&part).filter(|_| space == Space::Data) {
-                Some(tag) => self.view.version.screens[space as usize].pass(&tag, part.end.as_deref()),
+                Some(tag) => self.view.version.screens[space as usize].pass(runs, &tag, part.end.as_deref()),
                 None => (0..runs.len()).collect(),
             };
             merged(places.iter().map(|&at| runs[at].scan(self.tables, part.clone(), reverse)), reverse)

@@ -186,7 +186,8 @@ impl Version {
         let runs = &self.spaces[space as usize];
         // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.
         let get = |&at: &usize| runs[at].get(tables, &probe, at == 0 && is_data).transpose();
-        let found = self.screens[space as usize].pass(&probe, None).iter().rev().find_map(get).transpose()?;
+        let found =
+            self.screens[space as usize].pass(runs, &probe, None).iter().rev().find_map(get).transpose()?;
         is_data.then(|| tables.absences.note(found.is_none()));
         Ok(found.flatten())
     }

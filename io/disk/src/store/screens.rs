@@ -11,9 +11,9 @@ use super::run::{Piece, Run};
 use super::table::{self, Index, Probe, Screen};
 use crate::limits::RUNS_UNPACED;
 
-/// For each run of a space that has pieces, its place among the runs and the screen of each piece.
+/// For each run of a space, the screen of each piece. A run or a piece that has none passes every key.
 #[derive(Default)]
-pub struct Screens(Vec<(usize, Index<Option<Screen>>)>);
+pub struct Screens(Vec<Option<Index<Option<Screen>>>>);
 
 impl Screens {
     pub fn new(runs: &[Run]) -> Self {
@@ -24,29 +24,19 @@ impl Screens {
             };
             Index::new(&Vec::from_iter(run.0.iter().zip(ends).map(part)))
         };
-        Self(
-            runs.iter()
-                .enumerate()
-                .filter(|(_, run)| !run.0.is_empty())
-                .map(|(at, run)| (at, index(run)))
-                .collect(),
-        )
+        Self(runs.iter().map(|run| (!run.0.is_empty()).then(|| index(run))).collect())
     }
 
     /// The places of the runs that may have the probe's key, oldest first. A tag's keys reach up to an `end`.
     #[inline]
-    pub fn pass(&self, probe: &Probe, end: Option<&[u8]>) -> SmallVec<[usize; 8]> {
-        let mut asked = SmallVec::<[_; RUNS_UNPACED]>::new();
-        for (at, pieces) in &self.0 {
+    pub fn pass(&self, runs: &[Run], probe: &Probe, end: Option<&[u8]>) -> SmallVec<[usize; 8]> {
+        let ask = |at: usize| {
+            let pieces = self.0.get(at)?.as_ref()?;
             let piece = pieces.find(probe.key);
-            let screen =
-                pieces.places[piece].as_ref().filter(|_| end.is_none_or(|end| pieces.find(end) == piece));
-            asked.push((*at, screen.map(|screen| screen.ask(probe))));
-        }
-        asked
-            .iter()
-            .filter(|(_, passes)| passes.as_ref().is_none_or(|passes| passes()))
-            .map(|(at, _)| *at)
-            .collect()
+            let screen = pieces.places[piece].as_ref()?;
+            end.is_none_or(|end| pieces.find(end) == piece).then(|| screen.ask(probe))
+        };
+        let asked: SmallVec<[_; RUNS_UNPACED]> = (0..runs.len()).map(ask).collect();
+        (0..runs.len()).filter(|&at| asked[at].as_ref().is_none_or(|passes| passes())).collect()
     }
 }
