@@ -79,9 +79,9 @@ pub fn convert(folder: &Folder, stop: &Stop) -> io::Result<bool> {
         fs.rename(&draft, &aside.join(format!("{inner}{WRAPPED}.{}", marks::name(newest))))?;
         fs.sync_directory(&aside)?;
         if_found(fs.remove(&aside.join(&name)))?;
-        fs.sync_directory(&aside)?;
     }
-    Ok(true)
+    // An earlier process may have been killed between removing the last of them and this sync.
+    if_found(fs.sync_directory(&aside)).map(|_| true)
 }
 
 /// What is sound in a file that was set aside, decrypted, for an operator to search. A plain file is given as it is.
