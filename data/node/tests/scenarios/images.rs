@@ -434,7 +434,7 @@ struct Pace {
     /// From then on they must write no faster than that.
     holds_from: u64,
     ends_by: u64,
-    /// From then on the leader hands over each second, and gets the lead back at once.
+    /// For 10 s from then the leader hands over each second, and gets the lead back at once.
     hands_over: bool,
 }
 
@@ -486,7 +486,7 @@ fn replay_under_load(pace: Pace, is_fine: fn(&Result<Reply, Failure>, Millis) ->
             open.push(cluster.now_ms());
         }
         cluster.run(20);
-        if pace.hands_over && tick > pace.holds_from && tick % 50 == 0 {
+        if pace.hands_over && (pace.holds_from..pace.holds_from + 500).contains(&tick) && tick % 50 == 0 {
             hand_over(&mut cluster, &note, leader);
         }
         cluster.history.clear();
@@ -504,7 +504,9 @@ fn replay_under_load(pace: Pace, is_fine: fn(&Result<Reply, Failure>, Millis) ->
             }
             cluster.deliver_again(&late);
         }
-        if applied(&cluster, slow) + 32 >= applied(&cluster, leader) {
+        if (tick % pace.slice_ticks == 0 || tick > pace.holds_from)
+            && applied(&cluster, slow) + 32 >= applied(&cluster, leader)
+        {
             assert_eq!(cluster.copy(other, FIRST).unwrap().term > 1, pace.hands_over);
             return assert!(tick > pace.slice_ticks);
         }

@@ -236,7 +236,7 @@ impl Screen {
     pub fn ask(&self, probe: &Probe) -> impl Fn() -> bool + use<'_> {
         let hash = probe.filter_hash;
         let line = self.sieve.line(filter::part(hash, self.sieve.count()), hash);
-        prefetch::line(line);
+        prefetch::value(&line[0]);
         move || {
             filter::may_hold(line, hash)
                 || self.has_small_rows && filter::may_hold(line, filter::of_small_row(hash))
