@@ -48,9 +48,11 @@ fn with_three_records() -> tempfile::TempDir {
 #[test]
 fn every_flipped_bit_is_damage_to_exactly_one_item() {
     let dir = with_three_records();
-    for file in ["log.index", "log.records", "vote.file"].map(|name| dir.path().join("files").join(name)) {
-        for bit in 0..size(&file) * 8 {
-            flip_bit(&file, bit);
+    let paths = ["log.index", "log.records", "vote.file"].map(|name| dir.path().join("files").join(name));
+    let sound = paths.each_ref().map(|path| (path, fs::read(path).unwrap()));
+    for file in &paths {
+        for bit in 0..size(file) * 8 {
+            flip_bit(file, bit);
             let mut files = DirFiles::open(disk(dir.path())).unwrap();
             let reads =
                 [files.record("log", 0), files.record("log", 1), files.record("log", 2), files.read("vote")];
@@ -61,7 +63,9 @@ fn every_flipped_bit_is_damage_to_exactly_one_item() {
                 .filter(|(read, bytes)| *read != Ok(Some(bytes.into())))
                 .collect();
             assert!(matches!(wrong[..], [(Err(DiskError::Damaged(_)), _)]), "{file:?} bit {bit}: {wrong:?}");
-            flip_bit(&file, bit);
+            // A flipped bit in a key's id has the file rewritten in the background, so flipping it back would not do.
+            drop(files);
+            sound.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         }
     }
 }
