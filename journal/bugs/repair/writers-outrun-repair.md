@@ -1,6 +1,6 @@
 # Writers outrun a very slow new copy
 
-**Found by** the author of the pacing, and shown on real processes by the independent test of the core.
+**Found by** the author of the pacing, and shown on real processes by the independent test of the core. **It is still open on a crowded machine.**
 
 **How it showed.** A move's destination has about 1% of a core, and clients write flat out. It got its image in 2 s, and the move was still open after 100 s.
 
@@ -13,7 +13,7 @@
 3. A ration that began with a second image was counted from the start of the last lap. Writers then owed all that they had written since, and **no write succeeded until the image was done.**
 4. Held writes are served oldest first, so a ration can go to writes whose routers have given up. Those are now refused. This was our first guess at cause 3, and no test shows it by itself.
 
-With the first mend alone the script's move ended after 50 and 61 s.
+With the first mend alone the script's move ended after 50 and 61 s. With the second, at a load average of 130, it ended after 35 and 45 s, and once not within 100 s.
 
 **Why the tests missed it.** Three planted bugs of the ration passed them. A second image came within one tick and ended each test, so no ration ever lasted. A second image now takes 12 s, the tests bound the writers' rate, and some write must succeed in every 10 s.
 
