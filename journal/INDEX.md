@@ -87,6 +87,7 @@
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.
+- [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Merges and checkpoints use only idle cores, free space in small steps, and rewrite the oldest run less often. Each takes 1 to 4 ms off the p99 of writes.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
@@ -101,6 +102,7 @@
 
 - [The store's share of a turn](decisions/a-lighter-store.md). A buffer that is sorted only for a scan, and cold lookups in batches. **Not met:** a read's budget, and the rate of cold data.
 - [The store under an aged ledger](decisions/an-aged-ledger.md). Filters stay in memory and fold when it is short, they hold tags too, and a tag's last rows are cached. **Not met:** the targets for aged payments and for postings.
+- [Balances among records](decisions/balances-among-records.md). A table keeps a dense copy of its small rows, and its filters are asked without a search. A posting then seldom reads the disk.
 - [Data larger than memory: the allocator, and reads from the disk](decisions/cold-reads.md). Memory that was not counted, and reads from the disk. **Later reversed in part.** Short turns replaced its way of leaving the loop.
 - [Ending ids by a date](decisions/cutting-off-ids.md). One entry ends all of a range's expired `ONCE` ids. The store hides them, and merges drop them.
 - [Encryption at rest](decisions/encryption-at-rest.md). AES-256-GCM under a key of each file's own, converted in place, with no keyring. **Not shown:** that it costs at most 3%.
@@ -199,6 +201,7 @@
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
 - [What each release changed, in full](measurements/past-releases.md). The long lists that the changelog sums up.
 - [Past runs](measurements/past-runs.md). The manual keeps each method, and the figures of earlier builds are here.
+- [Running the planted bugs of the store and of repair](measurements/planted-bugs-of-the-store.md). The store's tests caught all 14 of their bugs. Those of repair missed four of eight, and mending them found two faults of the product.
 - [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
 - [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
@@ -392,6 +395,7 @@
 - [Large deletes came faster than a full disk could drop them](bugs/disks/many-deletes-outrun-merges.md)
 - [A start with 36,000 copies on a node took up to minutes](bugs/disks/many-ranges-start-slowly.md)
 - [A range stopped when its followers' memory was cut during an outage](bugs/disks/memory-cut-in-outage.md)
+- [A file under the old key returns after a conversion](bugs/disks/old-key-returns-after-conversion.md)
 - [Reads that worked hid one that hung](bugs/disks/one-table-hangs.md)
 - [Rows that shorter ones replaced kept their space](bugs/disks/overwritten-space.md)
 - [A follower with far less room falls behind large deletes, and cannot catch up](bugs/disks/paced-follower-left-behind.md)

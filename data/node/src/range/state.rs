@@ -23,7 +23,7 @@ use super::shed::ShedWrites;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::transfer::pace::Pace;
+use crate::transfer::laps::Pace;
 use crate::work::scheduler::Duty;
 
 /// Raft takes a membership entry only with this, which only the check of a warrant and its consents can make.

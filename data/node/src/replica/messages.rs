@@ -12,7 +12,7 @@ use crate::action::Action;
 use crate::range::tail::Tail;
 use crate::scrub::versions::{self};
 use crate::transfer::catch_up::Asked;
-use crate::transfer::pace::Pace;
+use crate::transfer::laps::Pace;
 use crate::transfer::source::Request;
 use crate::trust::{clock, lives};
 

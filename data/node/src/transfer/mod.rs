@@ -17,6 +17,7 @@ pub mod catch_up;
 pub mod first_copy;
 mod install;
 pub mod intake;
+pub mod laps;
 pub mod pace;
 mod preview;
 pub mod receiver;

@@ -10,6 +10,7 @@ use countersign_types::wire::image::Hold;
 use countersign_types::{Millis, ProcessId};
 
 use super::catch_up;
+use super::laps::{Lap, Pace};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
@@ -20,52 +21,6 @@ use crate::range::state::State;
 const STRIDE_MS: Millis = 1000;
 /// Such a copy is looked at this often, to see whether that time lets them outrun it.
 pub const LAP_MS: Millis = 5000;
-
-#[derive(Default)]
-pub struct Pace {
-    node: ProcessId,
-    began_at: Millis,
-    /// How much of its image the copy has pulled, until it begins to replay.
-    pulled_bytes: Option<u64>,
-    replayed: Index,
-    moved_at: Millis,
-    /// Writers get one entry for every two that the copy replays, so the gap closes however fast they are.
-    allowed_through: Index,
-    /// Where its replay last came half a slice further, and until when writers therefore get nothing besides.
-    stride: (Index, Millis),
-    lap: Lap,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Lap {
-    began_at: Millis,
-    /// How far the copy had replayed then, and the writers had written.
-    replayed: Index,
-    last: Index,
-    kept_up: bool,
-    /// Whether the copy gained too little in the lap before. Once may be a passing stall, or the writers' free first second.
-    was_outrun: bool,
-    /// Half of what the copy replayed in the last lap in which it was behind, and how long that lasted.
-    half_rate: Option<(u64, Millis)>,
-    is_rationed: bool,
-}
-
-impl Lap {
-    fn next(self, replayed: Index, last: Index, keeps_up: bool, now: Millis) -> Self {
-        let (gained, written) = (replayed.saturating_sub(self.replayed), last.saturating_sub(self.last));
-        let was_outrun = !keeps_up && 4 * written > 3 * gained;
-        let half_rate = if keeps_up { self.half_rate } else { Some((gained / 2, now - self.began_at)) };
-        // One that has just caught up needs a moment more to be promoted, and would fall behind again at once.
-        let is_rationed =
-            (self.is_rationed && !(keeps_up && self.kept_up)) || (was_outrun && self.was_outrun);
-        Self { began_at: now, replayed, last, kept_up: keeps_up, was_outrun, half_rate, is_rationed }
-    }
-
-    /// Once they have outrun the copy, writers get only so many entries in so much time, evenly spread.
-    fn ration(&self) -> Option<(u64, Millis)> {
-        self.half_rate.filter(|_| self.is_rationed)
-    }
-}
 
 /// How many entries of the log's mean size make up these bytes, unless it is empty.
 fn entries(copy: &State, bytes: u64) -> Option<u64> {

@@ -401,7 +401,7 @@ fn writers_do_not_outrun_a_copy_that_replays_at_a_small_part_of_their_rate() {
 fn writers_do_not_outrun_a_copy_again_during_its_second_image() {
     let pace = Pace { slice_ticks: 45, holds_from: 750, ends_by: 2_000, hands_over: false };
     replay_under_load(pace, is_in_time);
-    replay_under_load(Pace { slice_ticks: 35, ..pace }, is_in_time);
+    replay_under_load(Pace { slice_ticks: 25, ..pace }, is_in_time);
 }
 
 /// It replays 8 writes a second, so it can gain only if the 16 that are open wait for over 2 s.

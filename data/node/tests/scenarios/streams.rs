@@ -2,7 +2,7 @@
 
 use countersign_types::disk::{Space, Store};
 use countersign_types::wire::image::ImageNote;
-use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
@@ -52,7 +52,7 @@ fn no_piece_is_written_before_the_other_voter_has_sent_its_hash() {
     let Message::Replica(ReplicaMessage::Notes { notes: theirs, .. }) = &mut own.message else {
         unreachable!()
     };
-    *theirs = notes.clone();
+    *theirs = notes.iter().map(|note| Note { body: note.body, ..theirs.iter().next().unwrap() }).collect();
     cluster.deliver_again(&[own]);
     cluster.run(100);
     assert_eq!(rows(&cluster, spare), first);
