@@ -113,6 +113,7 @@ function fullSize(tick) {
     },
     state: {
       time_ms: NOW_MS + tick * 1000,
+      feed_lag_ms: 1200,
       ranges: 180_000,
       under_replicated: 21_000 - tick,
       short_of_racks: 0,
