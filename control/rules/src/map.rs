@@ -7,7 +7,7 @@ use countersign_types::command::Route;
 use countersign_types::order::{Cause, Order, Seat, Shape, Task, Voters};
 use countersign_types::{
     Charter, ClusterId, CopyId, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, RulesVersion,
-    Signable, Signed, Span, Version,
+    Signable, Signed, Span, Standing, Version,
 };
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -495,7 +495,7 @@ impl Map {
     pub fn check_death(&self, named: Incarnation) -> Result<(), Refusal> {
         let liveness = &self.state.liveness;
         liveness.check_death(&self.charter, self.state.time_ms, named)?;
-        let counted = self.layout.dead.iter().filter(|&&node| !liveness.has_died_empty(node)).count();
+        let counted = self.layout.dead.iter().filter(|&&node| !self.is_written_off(node)).count();
         let is_exempt = liveness.record(named.node).waived || self.would_die_empty(named.node);
         let is_site_down = || self.layout.has_sites() && self.is_site_down(named.node, liveness.lost());
         require(is_exempt || !is_site_down(), Refusal::SiteDown)?;
@@ -516,9 +516,16 @@ impl Map {
         self.charter.rules >= RulesVersion::V5 && self.copies_on(node) == 0
     }
 
-    /// How many nodes may be dead at once without operators' leave, apart from those that died empty.
+    /// How many nodes may be dead at once without operators' leave, apart from those that are written off.
     pub fn death_limit(&self) -> usize {
-        self.layout.death_limit(|node| self.state.liveness.has_died_empty(node))
+        self.layout.death_limit(|node| self.is_written_off(node))
+    }
+
+    /// Whether a dead node died empty, or operators have drained it. A site that they have given up must not keep the
+    /// other sites' nodes from being repaired.
+    fn is_written_off(&self, node: ProcessId) -> bool {
+        let is_draining = || self.charter.member(node).is_some_and(|it| it.standing == Standing::Draining);
+        self.state.liveness.has_died_empty(node) || (self.would_die_empty(node) && is_draining())
     }
 
     /// Whether three approvers testify that this live node is silent.

@@ -153,7 +153,11 @@ impl Change {
                 let nodes: Vec<_> =
                     lives.filter(|&life| map.check_death(life) == Err(Refusal::SiteDown)).collect();
                 let waiver = (!nodes.is_empty()).then(|| Entry::Waiver(unsigned(Waiver { nodes })));
-                [Entry::Amendment(unsigned(drain.applied_to(charter)?))].into_iter().chain(waiver).collect()
+                match (drain.applied_to(charter), waiver) {
+                    // It was drained before approvers had found it down.
+                    (Err(_), Some(waiver)) => vec![waiver],
+                    (next, waiver) => [Entry::Amendment(unsigned(next?))].into_iter().chain(waiver).collect(),
+                }
             }
             Self::Amend(amendment) => vec![Entry::Amendment(unsigned(amendment.applied_to(charter)?))],
             Self::Rotate { name, to, keys } => {

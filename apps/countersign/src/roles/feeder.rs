@@ -66,6 +66,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         "to serve an encrypted archive, give the --identity FILE of one of its --encrypt-to keys"
     );
     let (start, disk) = args.process.start(Role::Reader)?;
+    let mut own_charter = super::OwnCharter::keep(&args.process.folder, &start)?;
     let (me, mut charter, mut network) =
         (start.identity.clone(), start.charter.clone(), dialling_network(&start)?);
     let share =
@@ -124,6 +125,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
             reload(args, server);
         }
         if readiness.is_due() {
+            own_charter.follow(feeder.router.chain());
             if let (None, Some(reason)) = (std::mem::replace(&mut stall, feeder.stall()), &stall) {
                 tracing::warn!(reason, "the feed waits for the nodes");
             }

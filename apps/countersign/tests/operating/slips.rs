@@ -119,3 +119,26 @@ fn a_rotation_that_is_submitted_whole_waits_for_each_step_to_return() {
     assert_eq!(steps, "1 n3 n4\n2 n5 n6\n3 n7 n8\n4 n9 n10\n");
     load.finish();
 }
+
+#[test]
+fn a_ceremony_says_what_the_loss_of_one_site_would_stop() {
+    let reader = Reader::new();
+    reader.follow("Keys and the inventory");
+    let check = |sites: &[(&str, &str)]| {
+        let edits =
+            sites.iter().map(|(site, racks)| format!(r#"-e '/^rack = "{racks}"/a site = "{site}"' "#));
+        format!(
+            "sed -E {} inventory.toml >sited.toml; countersign ceremony check sited.toml",
+            String::from_iter(edits)
+        )
+    };
+    let [east, west, north] =
+        [("east", "(r1|r2|control1)"), ("west", "(r3|r4|control2)"), ("north", "(r5|control3)")];
+    let warns = |fourth| {
+        reader.run(&check(&[east, west, north, (fourth, "control4")])).contains("could stop the approvers")
+    };
+    assert!(warns("east") && !warns("office"));
+    reader.is_refused(&check(&[east, west]), "node n9 has no site");
+    reader.is_refused(&check(&[east, west, ("west", "r5")]), "only two sites");
+    reader.is_refused(&check(&[east, west, ("West", "r5")]), "the site West looks like west");
+}

@@ -141,6 +141,8 @@ fn a_dead_site_fills_the_others_only_while_operators_drain_it() {
     settle(&mut log);
     assert_eq!((spreads(&log), log.map.degraded().len()), (vec![vec![2, 1, 0]], 0));
     assert!(log.map.ranges().all(|range| log.map.depends_on_a_site(range) && !log.map.shares_a_rack(range)));
+    // The site's nodes are more than may be dead, but no longer count.
+    assert_eq!(log.kill(&[ProcessId(0)]).verdicts[0].approved, 1);
 
     log.revive(&site);
     set_standing(&mut log, &site, Standing::Active);
