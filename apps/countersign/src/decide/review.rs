@@ -178,8 +178,9 @@ impl Review {
         check_rebuild(map, rebuild)?;
         // These describe the loss that the rebuild answers, so they are no one's slip.
         let Assessment { slips, warnings, .. } = &mut self.assessment;
-        let losses =
-            slips.extract_if(.., |slip| ["racks", "capacity", "majority"].contains(&slip.name.as_str()));
+        let losses = slips.extract_if(.., |slip| {
+            ["racks", "sites", "uneven-sites", "capacity", "majority"].contains(&slip.name.as_str())
+        });
         warnings.extend(losses.map(|slip| slip.reason));
         slips.extend(super::rebuild::emptied(map, rebuild));
         if let Some((range, _)) = rebuild.ranges.iter().find(|(range, _)| map.is_outlined(*range)) {
