@@ -148,7 +148,8 @@ impl Change {
         let (map, charter) = (base.map(), base.map().charter());
         Ok(match self {
             Self::Amend(drain @ Amendment::Drain(nodes)) => {
-                // The nodes of a site that is down cannot hand their copies over, and so must be let die.
+                // A move that was open when a site went down may wait until its nodes are let die. The waiver goes first,
+                // since a node that the drain has emptied dies at once, and that would make it void.
                 let lives = nodes.nodes(charter)?.into_iter().map(|node| map.incarnation(node));
                 let nodes: Vec<_> =
                     lives.filter(|&life| map.check_death(life) == Err(Refusal::SiteDown)).collect();
@@ -156,7 +157,7 @@ impl Change {
                 match (drain.applied_to(charter), waiver) {
                     // It was drained before approvers had found it down.
                     (Err(_), Some(waiver)) => vec![waiver],
-                    (next, waiver) => [Entry::Amendment(unsigned(next?))].into_iter().chain(waiver).collect(),
+                    (next, waiver) => waiver.into_iter().chain([Entry::Amendment(unsigned(next?))]).collect(),
                 }
             }
             Self::Amend(amendment) => vec![Entry::Amendment(unsigned(amendment.applied_to(charter)?))],

@@ -102,11 +102,12 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 let slips = new_slips((&proposal.decisions, &base), (&decisions[done..], &ledger));
                 slips.and_then(|slips| allowed.check(&slips)).context("other amendments have come first")?;
             }
-            if number > 1 {
+            let follows_a_step = decisions[..done].iter().any(|it| charter_in(it).is_some());
+            if follows_a_step {
                 // The processes of the step before may not be back yet. They need its charter to start.
                 update_file(&access, &mut panel)?;
             }
-            let has_waited = await_turn(&mut panel, &mut ledger, next, number > 1, started + within)
+            let has_waited = await_turn(&mut panel, &mut ledger, next, follows_a_step, started + within)
                 .with_context(|| format!("step {number} of {steps} must wait"))?;
             if has_waited || done > first {
                 check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
