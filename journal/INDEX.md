@@ -181,6 +181,9 @@
 - [The power to destroy](decisions/power-to-destroy.md). The charter says who may purge, every copy records it, and links notice a shared key.
 - [Replaced keys, and amendments that the log refused](decisions/replaced-keys.md). What today's keys have not signed waits for two of today's approvers.
 - [Lost racks that come back after a rebuild](decisions/returning-racks.md). Lost copies that come back after a rebuild.
+- [Signing differences](decisions/signing-differences.md). Operators sign a change, and each charter lists the last 32, so that unrelated proposals pass each other and none applies twice.
+- [Three sites](decisions/three-sites.md). Each site's share of a range follows from the charter alone, and a lost site's nodes do not die unasked.
+- [Users in the command log](decisions/users-in-the-log.md). Routers log records as nodes do, and hold a purge until its user is on disk.
 - [Changing the rules without breaking old logs](decisions/versions-of-the-rules.md). The charter names the rules in force.
 
 ## Measurements
