@@ -73,6 +73,8 @@ def try_to_capture(c: Cluster) -> None:
             key,
             "--charter",
             thief / "charter",
+            "--own-charter",
+            thief / f"{name}.charter",
             "--data-dir",
             thief / name,
             "--log-file",

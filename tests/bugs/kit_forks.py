@@ -38,6 +38,8 @@ def fork(c: Cluster, on_discarded: Any, on_kept: Any, nodes: Any) -> Any:
     discarded = shutil.copy(c.dir / "charter", c.scratch / "discarded")
     c.stop(["a2", "a3", "a4", *nodes], signal.SIGTERM)
     shutil.copy(first, c.dir / "charter")
+    for own in (c.dir / "keys").glob("a[23].key.charter"):
+        own.unlink()
     for name in ("a2", "a3"):
         shutil.rmtree(c.dir / "data" / name)
         shutil.copytree(c.scratch / f"twin-{name}", c.dir / "data" / name)

@@ -81,6 +81,8 @@ with Cluster(nodes=3, racks=3, ranges=4, memory="128MiB") as c:
         approver = lambda name, key: c.spawn(
             [*inside, "approver", "--key", key, "--charter", thief / "charter", "--data-dir", thief / name],
             stderr=subprocess.DEVNULL,
+            # The thief has a1's key, and not the charter file that the real a1 keeps beside it.
+            env={**os.environ, "COUNTERSIGN_OWN_CHARTER": str(thief / f"{name}.charter")},
         )
         approver("a1", keys / "a1.key")
         (thief / "new.toml").write_text(
