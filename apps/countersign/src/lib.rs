@@ -11,7 +11,7 @@
 //! | [`disputes`] | `disputes` and `kept`: the versions that copies hold, or have given up |
 //! | [`upkeep`] | `can-stop`, `roll` and `wait`: maintenance that fails no request |
 //! | [`monitor`] | `health` and `console`: the page, metrics and the webhook |
-//! | [`backup`] | `backup` and `restore` |
+//! | [`backup`] | `backup`, `restore` and `standby` |
 //! | [`feed`] | `feed`: the change feed's archive, which feeders write and serve |
 //! | [`users`] | `user`: who may log in to routers |
 
@@ -96,6 +96,9 @@ enum Command {
     Backup(backup::Command),
     /// Load a backup into a new, empty cluster, or a part of one into a cluster in use, and go on to a later moment
     Restore(backup::restore::Args),
+    /// Keep a second cluster up to date from the change feed's archive, or promote it
+    #[command(subcommand)]
+    Standby(backup::standby::Command),
     /// Verify or prune the change feed's archive
     #[command(subcommand)]
     Feed(feed::Command),
@@ -152,6 +155,7 @@ impl Cli {
             Command::Wait(args) => upkeep::wait::run(args),
             Command::Backup(command) => command.run(),
             Command::Restore(args) => backup::restore::run(args),
+            Command::Standby(command) => command.run(),
             Command::Feed(command) => command.run(),
             Command::User(args) => users::run(args),
             Command::Bench(args) => countersign_bench::run(*args),

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use serde::{Deserialize, Serialize};
 
 use crate::command::Item;
-use crate::{Bytes, Hash, Span};
+use crate::{Bytes, Hash, Millis, Span};
 
 /// Drawn at random when a restore begins, so that a process left over from an earlier one can change nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,10 +43,36 @@ pub enum Stage {
     },
     /// As `Written`, after a replay. A late copy of a `Load` must not bring back a key that the replay has deleted.
     Replayed,
+    /// As `Replaying`, in a standby, whose replay has no end yet. Its `ONCE` ids expire as those of open keys do.
+    Following(Followed),
+}
+
+/// How far some of a standby's keys have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Followed {
+    /// Names the one process that may take them on.
+    pub run: u64,
+    /// They hold the feed up to so many records of the archive's manifest with this number.
+    pub manifest: u64,
+    pub records: u64,
+    /// The start of that manifest's hash.
+    pub hash: u64,
+    /// They hold every write that was acknowledged before this Unix time.
+    pub time_ms: Millis,
+}
+
+impl Followed {
+    pub fn position(&self) -> (u64, u64) {
+        (self.manifest, self.records)
+    }
 }
 
 impl Stage {
-    /// Whether it is one of these. Any `Replaying` among them stands for all.
+    pub fn followed(self) -> Option<Followed> {
+        if let Self::Following(followed) = self { Some(followed) } else { None }
+    }
+
+    /// Whether it is one of these. Any `Replaying` or `Following` among them stands for all.
     pub fn is_among(self, stages: impl IntoIterator<Item = Stage>) -> bool {
         stages.into_iter().any(|stage| discriminant(&stage) == discriminant(&self))
     }

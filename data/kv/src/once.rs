@@ -48,7 +48,7 @@ impl Kept {
 pub fn upkeep(id_key: &[u8], stored: &[u8], closed: &[Closed], clock: Clock) -> Option<Effect> {
     let change = |value| Effect { space: Space::Once, key: Bytes::copy_from_slice(id_key), value };
     let redate = |since_ms| Some(change(Some(Kept { since_ms, ..Kept::decode(stored)? }.encode())));
-    let is_open = || !closed.iter().any(|it| is_within(id_key, &it.span));
+    let is_open = || !closed.iter().any(|it| is_within(id_key, &it.span) && it.stage.followed().is_none());
     if crate::is_expired(Space::Once, stored, clock) {
         // A restore that began before format 5 dated its ids as it loaded them.
         return if is_open() { Some(change(None)) } else { redate(UNDATED) };
@@ -153,9 +153,21 @@ pub(crate) fn escaped(group: &[u8]) -> impl Iterator<Item = u8> {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::restore::{Restore, Stage};
+    use countersign_types::restore::{Followed, Restore, Stage};
 
     use super::*;
+
+    #[test]
+    fn a_standby_dates_its_ids_and_lets_them_expire() {
+        let stage = Stage::Following(Followed { run: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
+        let closed = [Closed { span: Span::default(), restore: Restore::default(), stage }];
+        let (kept, clock) = (
+            |since_ms| Kept { since_ms, fingerprint: 0, result: Value::Ok }.encode(),
+            Clock { now_ms: 900, once_ms: 10, slack_ms: 0 },
+        );
+        let after = |since_ms| upkeep(&key(b"a", b"1"), &kept(since_ms), &closed, clock).map(|it| it.value);
+        assert_eq!([UNDATED, 5].map(after), [Some(Some(kept(900))), Some(None)]);
+    }
 
     #[test]
     fn an_id_that_an_earlier_release_restored_does_not_expire_while_its_keys_are_closed() {

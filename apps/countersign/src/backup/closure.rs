@@ -7,6 +7,7 @@
 //! ```
 //!
 //! A restore to a later moment goes from `Writing` through many `Replaying` to `Replayed`, which counts as `Written`.
+//! A standby goes to `Following` instead, and its promotion takes the head from there to `Finishing`.
 //!
 //! The ranges keep the stages, so any machine can go on after a crash at any point. The first of the keys, the *head*,
 //! decides: it is closed first, takes each turn before the others do, and opens last. One range compares and sets its
@@ -21,7 +22,7 @@ use countersign_types::command::{Command, Item, Reply, Value};
 use countersign_types::restore::Stage::{
     self, Checking, Clearing, Erasing, Finishing, Replayed, Writing, Written,
 };
-use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Standing};
+use countersign_types::restore::{Closed, Followed, Restore, RestoreId, RestoreStep, Standing};
 use countersign_types::{Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -37,11 +38,12 @@ use crate::output::SpanText;
 pub struct Overtaken;
 
 /// The stages at which the keys have been found empty, and the restore has been neither finished nor given up.
-const CHANGED: [Stage; 5] = [Clearing, Writing, Written, LOADED, Replayed];
+const CHANGED: [Stage; 6] = [Clearing, Writing, Written, LOADED, Replayed, FOLLOWING];
 /// Those of them at which the keys have been cleared.
-pub const CLEARED: [Stage; 4] = [Writing, Written, LOADED, Replayed];
+pub const CLEARED: [Stage; 5] = [Writing, Written, LOADED, Replayed, FOLLOWING];
+const FOLLOWING: Stage = Stage::Following(Followed { run: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
 const WRITTEN: [Stage; 2] = [Written, Replayed];
-const FINISHED: [Option<Stage>; 3] = [Some(Written), Some(Replayed), Some(Finishing)];
+const FINISHED: [Option<Stage>; 4] = [Some(Written), Some(Replayed), Some(FOLLOWING), Some(Finishing)];
 
 /// What came of giving a restore up.
 pub enum Ending {
@@ -157,7 +159,7 @@ impl<'a> Closure<'a> {
 
     /// The spans that need no more writing, in order, with neighbours joined.
     pub async fn written(&self) -> Result<Vec<Span>> {
-        Ok(self.joined(&self.look().await?, &WRITTEN))
+        Ok(self.joined(&self.look().await?, &[Written, Replayed, FOLLOWING]))
     }
 
     /// The same for those that still lack some of the backup.
@@ -170,8 +172,9 @@ impl<'a> Closure<'a> {
         self.advance(span, &[], None).await
     }
 
-    pub async fn at_stage(&self, span: &Span, stage: Stage) -> Result<Vec<Span>> {
-        Ok(self.own(self.look_at(span).await?, stage).collect())
+    /// Whether all its keys are among those that follow the feed.
+    pub fn is_standby(&self, closed: &[Closed]) -> bool {
+        self.joined(closed, &[FOLLOWING]) == [Span::default()]
     }
 
     /// The restore's remains, in order, if it has any and no process is closing or opening its keys.
@@ -251,7 +254,7 @@ impl<'a> Closure<'a> {
     }
 
     /// Its own spans that are at any of these stages, in order, with neighbours joined.
-    fn joined(&self, closed: &[Closed], stages: &[Stage]) -> Vec<Span> {
+    pub fn joined(&self, closed: &[Closed], stages: &[Stage]) -> Vec<Span> {
         let own = closed
             .iter()
             .filter(|it| it.restore.id == self.restore.id && it.stage.is_among(stages.iter().copied()));
@@ -291,7 +294,7 @@ impl<'a> Closure<'a> {
     }
 
     /// It is a whole tag, or one key, and so lies in one range.
-    fn head(&self) -> Span {
+    pub fn head(&self) -> Span {
         let start = self.selection.closed().start;
         whole_tags(&Span { end: Some(keys::successor(&start)), start })
     }

@@ -63,6 +63,12 @@ impl Fold {
         self.purged.parts(span).filter_map(|(part, is_purged)| is_purged.then_some(part)).collect()
     }
 
+    pub fn changes(&self, span: &Span) -> bool {
+        self.keys.range(bounds(span, Bytes::clone)).next().is_some()
+            || self.items(span).next().is_some()
+            || !self.purged(span).is_empty()
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
         self.keys.contains_key(key)
     }

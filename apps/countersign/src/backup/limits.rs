@@ -75,3 +75,6 @@ pub const STRETCH_BYTES: u64 = 64 << 20;
 pub const CLOCKS_DIFFER_MS: u64 = 3_600_000;
 /// Most of a replay's steps are small, so it works on this many times as many ranges as a load does.
 pub const REPLAYS_PER_LOAD: usize = 4;
+/// A standby tells all its ranges how far it is this often, but no more than a thousand of them a second.
+pub const SWEEP_EVERY: Duration = Duration::from_secs(2);
+pub const SWEEP_PER_RANGE: Duration = Duration::from_millis(1);

@@ -4,7 +4,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | The commands | `create`, `verify`, `restore`, `give_up` |
+//! | The commands | `create`, `verify`, `restore`, `give_up`, `standby` |
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `threads`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | From a backup to a later moment | `sequel`, `fold`, `replay` |
@@ -42,6 +42,7 @@ mod selection;
 pub(crate) mod sequel;
 pub(crate) mod share;
 mod spare;
+pub mod standby;
 mod threads;
 mod turns;
 pub(crate) mod vault;

@@ -8,6 +8,7 @@ use countersign_types::status::NodeState;
 use countersign_types::wire::health::NodeStats;
 
 use crate::inspect::Overview;
+use crate::output::date;
 
 impl Overview {
     fn heard(&self) -> impl Iterator<Item = &NodeStats> {
@@ -26,6 +27,11 @@ impl Overview {
         let mut lags: Vec<_> = self.heard().map(|stats| stats.feed_lag_ms).collect();
         lags.sort_unstable();
         *lags.get(lags.len() / 2)?
+    }
+
+    /// In a standby, the time before which it has all of the other cluster's writes.
+    pub fn followed_ms(&self) -> Option<Millis> {
+        self.heard().filter_map(|stats| stats.followed_ms).min()
     }
 
     pub fn snapshots(&self) -> Vec<Listed> {
@@ -48,7 +54,15 @@ impl Overview {
         let snapshots = self.snapshots().into_iter().map(|it| ("snapshot", describe(&it)));
         let feed =
             self.feed_lag_ms().map(|ms| ("feed", format!("last archived {:.1} s ago", ms as f64 / 1e3)));
-        restore.map(|text| ("RESTORE", text)).into_iter().chain(snapshots).chain(feed).collect()
+        let standby =
+            self.followed_ms().map(|ms| ("STANDBY", format!("has the writes from before {}", date(ms))));
+        restore
+            .map(|text| ("RESTORE", text))
+            .into_iter()
+            .chain(snapshots)
+            .chain(feed)
+            .chain(standby)
+            .collect()
     }
 }
 

@@ -14,7 +14,7 @@ use countersign_kv::{MAX_COMMAND_KEYS, item_bytes};
 use countersign_types::Span;
 use countersign_types::command::{Command, Item, Reply, Value};
 use countersign_types::feed::Change;
-use countersign_types::restore::{Replay, RestoreStep};
+use countersign_types::restore::{Replay, RestoreStep, Stage};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::closure::Closure;
@@ -22,7 +22,7 @@ use super::fold::Fold;
 use super::limits::*;
 use super::progress::Progress;
 use super::selection::Selection;
-use super::sequel::{Reading, Sequel, Stretch};
+use super::sequel::{Reading, Sequel};
 use crate::output::SpanText;
 
 /// Takes as many as one command should hold.
@@ -65,7 +65,9 @@ pub async fn run(sequel: &Sequel, closure: &Closure<'_>, own: &Span, at_once: us
                 closure.selection.change(change)?.filter(is_own).map_or(Ok(()), |it| fold.apply(it))
             };
             sequel.read(stretch, &mut reading, take).await?;
-            closure.replay(due, stretch, &fold, at_once).await?;
+            let replay =
+                async |span| closure.replay_span(span, [stretch.from, stretch.to], &fold).await.map(drop);
+            stream::iter(due).map(Ok).try_for_each_concurrent(at_once, replay).await?;
             closed = closure.look_at(own).await?;
         } else if !stretch.may_be_skipped() {
             sequel.read(stretch, &mut reading, |_| Ok(())).await?;
@@ -76,34 +78,37 @@ pub async fn run(sequel: &Sequel, closure: &Closure<'_>, own: &Span, at_once: us
 }
 
 impl Closure<'_> {
-    /// Each of the spans was in one range and due for this stretch when it was last seen.
-    async fn replay(&self, due: Vec<Span>, stretch: &Stretch, fold: &Fold, at_once: usize) -> Result<()> {
-        let replay = async |span: Span| {
-            let mut due = vec![span];
-            // The range may split meanwhile, and another run of this restore may take some of the keys on.
-            while let Some(span) = due.pop() {
-                if !self.try_replay(&span, stretch, fold).await? {
-                    let left = self.at_stage(&span, stretch.from).await?;
-                    ensure!(
-                        left != [span.clone()],
-                        "the range of the keys {} takes no replay",
-                        SpanText::from(&span)
-                    );
-                    due.extend(left);
-                }
+    /// Takes keys that were in one range from one stage to the other. Returns them by the ranges that have them now, or `None`
+    /// if another run has taken some elsewhere.
+    pub async fn replay_span(
+        &self,
+        span: Span,
+        stages @ [from, to]: [Stage; 2],
+        fold: &Fold,
+    ) -> Result<Option<Vec<Span>>> {
+        let (mut due, mut done, mut is_whole) = (vec![span], Vec::new(), true);
+        while let Some(span) = due.pop() {
+            if self.try_replay(&span, stages, fold).await? {
+                done.push(span);
+                continue;
             }
-            Ok(())
-        };
-        stream::iter(due).map(Ok).try_for_each_concurrent(at_once, replay).await
+            let closed = self.look_at(&span).await?;
+            let left: Vec<_> = self.own(closed.clone(), from).collect();
+            ensure!(
+                left != [span.clone()],
+                "the range of the keys {} takes no replay",
+                SpanText::from(&span)
+            );
+            is_whole &=
+                closed.iter().all(|it| stages.contains(&it.stage)) && self.joined(&closed, &stages) == [span];
+            done.extend(self.own(closed, to).filter(|_| from != to));
+            due.extend(left);
+        }
+        Ok(is_whole.then_some(done))
     }
 
-    /// Returns whether it took all of the span on.
-    async fn try_replay(
-        &self,
-        span: &Span,
-        &Stretch { from, to, .. }: &Stretch,
-        fold: &Fold,
-    ) -> Result<bool> {
+    /// Returns whether it took all of the span on, which it cannot if the range has split.
+    pub async fn try_replay(&self, span: &Span, [from, to]: [Stage; 2], fold: &Fold) -> Result<bool> {
         let step =
             |span, to, items, deltas| Replay { restore: self.restore.id, span, from, to, items, deltas };
         let write = async |items: &mut dyn Iterator<Item = Item>| {

@@ -112,8 +112,8 @@ async fn restore(args: Args) -> Result<()> {
     let mut figures = serde_json::json!({ "keys": keys, "ids": ids, "bytes": bytes, "ranges": own.len() });
     if let Some(last) = job.sequel.as_ref().map(Sequel::last) {
         written += &format!(", and then the feed's changes until {}", moment::describe(last));
-        figures["until"] =
-            serde_json::json!({ "beat": last.beat, "time_ms": last.fixed_ms, "closed_ms": last.closed_ms });
+        figures["until"] = last.figures();
+        written += if job.is_for_standby() { ", as a standby" } else { "" };
     }
     match left {
         Some(left) => job.sharing.show_unfinished(left, common.json),
@@ -153,12 +153,16 @@ struct Job {
 }
 
 impl Job {
+    fn is_for_standby(&self) -> bool {
+        self.sequel.as_ref().is_some_and(Sequel::is_for_standby)
+    }
+
     /// Tells this restore's data from any other's.
     fn digest(&self) -> Hash {
         let backup = self.chain.newest().digest;
-        self.sequel
-            .as_ref()
-            .map_or(backup, |it| Hash::of("backup and feed", &(backup, it.last().hash, STRETCH_BYTES)))
+        self.sequel.as_ref().map_or(backup, |it| {
+            Hash::of("backup and feed", &(backup, it.last().hash, it.is_for_standby(), STRETCH_BYTES))
+        })
     }
 
     /// The numbers of the parts that hold selected keys.
@@ -261,7 +265,7 @@ impl Job {
     /// Reads what this machine is to write. The one that begins also makes sure that there is something to restore.
     async fn verify(&self, own: &[usize]) -> Result<()> {
         let has_changes = match &self.sequel {
-            Some(sequel) => replay::verify(sequel, &self.selection).await?,
+            Some(sequel) => replay::verify(sequel, &self.selection).await? || sequel.is_for_standby(),
             None => false,
         };
         let is_enough =
@@ -304,6 +308,7 @@ impl Job {
                 Ok((count, Some(left.len())))
             }
             None if !self.sharing.is_alone() => Ok((count, Some(0))),
+            Some(Stage::Following(_)) => Ok((count, None)),
             _ => closure.finish().await.map(|()| (count, None)),
         }
     }

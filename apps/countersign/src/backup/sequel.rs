@@ -19,6 +19,7 @@ use futures_util::TryStreamExt;
 use super::cipher::IdentityFiles;
 use super::limits::*;
 use super::manifest::Manifest;
+use super::standby::followed;
 use super::vault::{S3, Vault};
 use crate::feed::archive::{Archive, Stored};
 use crate::feed::moment::{Moment, describe};
@@ -36,6 +37,9 @@ pub struct SequelArgs {
     /// The public key that the first feeder had at that time. May be repeated [default: that of --signed-by]
     #[arg(long, value_name = "KEY", requires = "feed")]
     feed_signed_by: Vec<PublicKey>,
+    /// Keep the keys closed afterwards, for `countersign standby`
+    #[arg(long, requires = "feed", conflicts_with_all = ["prefix", "start", "end", "under"])]
+    standby: bool,
 }
 
 pub struct Sequel {
@@ -51,7 +55,7 @@ pub struct Stretch {
     after: u64,
     /// Its last manifest, and how many records of that come before its end.
     last: Arc<Stored>,
-    through: u64,
+    pub through: u64,
     has_marks: bool,
     /// Of the whole of those manifests' records.
     bytes: u64,
@@ -92,7 +96,11 @@ impl SequelArgs {
             .context("give the first feeder's public key as --feed-signed-by")?;
         ensure!(last.cluster == backup.cluster, "{place} and the backup are of different clusters");
         let snapshot = backup.terms.as_ref().context("the backup is older than any feed")?.snapshot;
-        Sequel::new(archive, snapshot, backup.started_ms, &last, STRETCH_BYTES).await.map(Some)
+        let mut sequel = Sequel::new(archive, snapshot, backup.started_ms, &last, STRETCH_BYTES).await?;
+        if let Some(stretch) = sequel.stretches.last_mut().filter(|_| self.standby) {
+            stretch.to = Stage::Following(followed(0, &last, last.records()));
+        }
+        Ok(Some(sequel))
     }
 }
 
@@ -120,48 +128,97 @@ async fn stretches(
                 plain(gap)
             );
         }
-        let bytes: u64 = last.pieces().map(|piece| piece.plain_bytes).sum();
-        // The beat that follows hours without a feeder takes many stretches.
-        let (parts, beat, records) = (bytes.div_ceil(max_bytes).max(1), last.beat, last.records());
-        for part in 1..=parts.min(records).max(1) {
-            let (last, through) = (last.clone(), (part * records).div_ceil(parts.min(records).max(1)));
-            let to = Stage::Replaying { beat, records: through };
-            match stretches.last_mut() {
-                Some(open) if open.bytes + bytes <= max_bytes => {
-                    *open = Stretch {
-                        last,
-                        through,
-                        has_marks: open.has_marks || has_marks,
-                        bytes: open.bytes + bytes,
-                        to,
-                        ..*open
-                    }
-                }
-                before => {
-                    let (from, after) =
-                        before.map_or((LOADED, 0), |it| (it.to, if part > 1 { it.through } else { 0 }));
-                    stretches.push(Stretch {
-                        first: last.number,
-                        after,
-                        last,
-                        through,
-                        has_marks,
-                        bytes,
-                        from,
-                        to,
-                    });
-                }
-            }
-        }
+        extend(&mut stretches, &last, has_marks, max_bytes);
     }
     stretches.last_mut().into_iter().for_each(|last| last.to = Stage::Replayed);
     Ok(stretches)
 }
 
+fn extend(stretches: &mut Vec<Stretch>, last: &Arc<Stored>, has_marks: bool, max_bytes: u64) {
+    let bytes: u64 = last.pieces().map(|piece| piece.plain_bytes).sum();
+    // The beat that follows hours without a feeder takes many stretches.
+    let (parts, beat, records) = (bytes.div_ceil(max_bytes).max(1), last.beat, last.records());
+    for part in 1..=parts.min(records).max(1) {
+        let (last, through) = (last.clone(), (part * records).div_ceil(parts.min(records).max(1)));
+        let to = Stage::Replaying { beat, records: through };
+        match stretches.last_mut() {
+            Some(open) if open.bytes + bytes <= max_bytes => {
+                *open = Stretch {
+                    last,
+                    through,
+                    has_marks: open.has_marks || has_marks,
+                    bytes: open.bytes + bytes,
+                    to,
+                    ..*open
+                }
+            }
+            before => {
+                let (from, after) =
+                    before.map_or((LOADED, 0), |it| (it.to, if part > 1 { it.through } else { 0 }));
+                stretches.push(Stretch {
+                    first: last.number,
+                    after,
+                    last,
+                    through,
+                    has_marks,
+                    bytes,
+                    from,
+                    to,
+                });
+            }
+        }
+    }
+}
+
 /// The stage of keys that hold the backup and nothing more.
 pub const LOADED: Stage = Stage::Replaying { beat: 0, records: 0 };
 
+impl Reading {
+    /// For beats that come after all of the backup's marks.
+    pub fn after_backup() -> Self {
+        let mut reading = Self::default();
+        reading.marks.set(&Span::default(), true);
+        reading
+    }
+}
+
 impl Stretch {
+    /// Those of one manifest by itself.
+    pub fn all_of(manifest: &Arc<Stored>) -> Vec<Self> {
+        let mut stretches = Vec::new();
+        extend(&mut stretches, manifest, false, STRETCH_BYTES);
+        stretches
+    }
+
+    /// Gives `take` each change that comes after the snapshot's mark for its home.
+    pub async fn read(
+        &self,
+        archive: &Archive,
+        snapshot: Option<SnapshotId>,
+        Reading { marks, position }: &mut Reading,
+        mut take: impl FnMut(&Change) -> Result<()>,
+    ) -> Result<()> {
+        let mut manifests = pin!(archive.walk(self.first, &self.last));
+        while let Some(manifest) = manifests.try_next().await? {
+            let taken = if position.0 == manifest.number { &position.1[..] } else { &[] };
+            let mut records = archive.records(&manifest, taken);
+            let through = if manifest.number == self.last.number { self.through } else { manifest.records() };
+            for place in taken.iter().sum()..through {
+                let Some(record) = records.next().await?.filter(|_| place >= self.after) else { continue };
+                match &record.changes[..] {
+                    [Change::Snapshot { id, span }] if Some(*id) == snapshot => marks.set(span, true),
+                    changes if marks.at(&record.home) => changes
+                        .iter()
+                        .try_for_each(&mut take)
+                        .with_context(|| format!("cannot replay {}", describe(&manifest)))?,
+                    _ => {}
+                }
+            }
+            *position = (manifest.number, records.taken());
+        }
+        Ok(())
+    }
+
     /// About how much its records take.
     pub fn bytes(&self) -> u64 {
         self.bytes.min(STRETCH_BYTES)
@@ -192,6 +249,10 @@ impl Sequel {
         Ok(Self { archive, snapshot, stretches })
     }
 
+    pub fn is_for_standby(&self) -> bool {
+        self.stretches.last().is_some_and(|last| last.to != Stage::Replayed)
+    }
+
     /// The manifest with which it ends.
     pub fn last(&self) -> &Stored {
         &self.stretches[self.stretches.len() - 1].last
@@ -201,30 +262,13 @@ impl Sequel {
     pub async fn read(
         &self,
         stretch: &Stretch,
-        Reading { marks, position }: &mut Reading,
-        mut take: impl FnMut(&Change) -> Result<()>,
+        reading: &mut Reading,
+        take: impl FnMut(&Change) -> Result<()>,
     ) -> Result<()> {
-        let mut manifests = pin!(self.archive.walk(stretch.first, &stretch.last));
-        while let Some(manifest) = manifests.try_next().await? {
-            let taken = if position.0 == manifest.number { &position.1[..] } else { &[] };
-            let mut records = self.archive.records(&manifest, taken);
-            let through =
-                if manifest.number == stretch.last.number { stretch.through } else { manifest.records() };
-            for place in taken.iter().sum()..through {
-                let Some(record) = records.next().await?.filter(|_| place >= stretch.after) else { continue };
-                match &record.changes[..] {
-                    [Change::Snapshot { id, span }] if *id == self.snapshot => marks.set(span, true),
-                    changes if marks.at(&record.home) => changes
-                        .iter()
-                        .try_for_each(&mut take)
-                        .with_context(|| format!("cannot replay {}", describe(&manifest)))?,
-                    _ => {}
-                }
-            }
-            *position = (manifest.number, records.taken());
-        }
+        stretch.read(&self.archive, Some(self.snapshot), reading, take).await?;
         ensure!(
-            stretch.to != Stage::Replayed || marks.parts(&Span::default()).all(|(_, is_passed)| is_passed),
+            stretch.to.is_among([LOADED])
+                || reading.marks.parts(&Span::default()).all(|(_, is_passed)| is_passed),
             "{} does not cover the time from the backup to {}: the backup was only beginning then, or the archive begins after it",
             self.archive.vault,
             describe(self.last())

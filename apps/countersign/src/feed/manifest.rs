@@ -72,6 +72,11 @@ impl Manifest {
         self.shares.iter().flat_map(|share| &share.gaps).next().map(String::as_str)
     }
 
+    /// As the commands that end with it print it.
+    pub fn figures(&self) -> serde_json::Value {
+        serde_json::json!({ "beat": self.beat, "time_ms": self.fixed_ms, "closed_ms": self.closed_ms })
+    }
+
     pub fn is_idle(&self) -> bool {
         self.records() == 0 && self.gap().is_none()
     }

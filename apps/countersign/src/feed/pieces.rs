@@ -124,12 +124,18 @@ impl Archive {
         Ok(stored)
     }
 
-    async fn decode(&self, manifest: &Manifest, piece: &Piece) -> Result<Decoded> {
-        let (vault, recipients) = (&self.vault, &manifest.recipients);
+    pub fn check_identities(&self, Manifest { recipients, .. }: &Manifest) -> Result<()> {
+        let vault = &self.vault;
         ensure!(
             self.identities.opens(recipients),
             "{vault} is encrypted; give the --identity FILE of one of {recipients:?}"
         );
+        Ok(())
+    }
+
+    async fn decode(&self, manifest: &Manifest, piece: &Piece) -> Result<Decoded> {
+        let (vault, recipients) = (&self.vault, &manifest.recipients);
+        self.check_identities(manifest)?;
         let stored = self.stored_piece(manifest, piece).await?;
         let decode = || {
             let packed = self.identities.decrypt(recipients, stored).ok()?;

@@ -36,6 +36,7 @@ struct Json<'a> {
     overview: &'a Overview,
     locks: Locks,
     feed_lag_ms: Option<Millis>,
+    followed_ms: Option<Millis>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -50,7 +51,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     let overview = answer?;
     if args.json {
-        say_json(&Json { overview: &overview, locks: overview.locks(), feed_lag_ms: overview.feed_lag_ms() })
+        say_json(&Json {
+            overview: &overview,
+            locks: overview.locks(),
+            feed_lag_ms: overview.feed_lag_ms(),
+            followed_ms: overview.followed_ms(),
+        })
     } else {
         show(&overview)
     }

@@ -80,3 +80,5 @@ pub const OLD_KEY_QUIET: Duration = Duration::from_secs(30);
 
 /// It outlasts a failover, and a spare feeder's wait before it takes over.
 pub const FEED_BEHIND_MS: u64 = 30_000;
+/// An idle archive has a manifest each minute, and a large standby's idle ranges learn of that within three.
+pub const STANDBY_BEHIND_MS: u64 = 300_000;

@@ -121,6 +121,14 @@ pub const FEED_BEHIND: Meaning = Meaning {
     next: "See that every share has a feeder. The first feeder's log says what it waits for.",
 };
 
+pub const STANDBY_BEHIND: Meaning = Meaning {
+    severity: Warning,
+    code: "standby-behind",
+    effect: "A promotion would first have to catch up, or would lack recent writes.",
+    data: (Safe, "The other cluster has those writes."),
+    next: "See that `countersign standby follow` runs, and the other cluster's feeders.",
+};
+
 pub const SNAPSHOTS_LEFT: Meaning = Meaning {
     severity: Warning,
     code: "snapshots-left",

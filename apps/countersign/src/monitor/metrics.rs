@@ -103,6 +103,8 @@ impl Metrics {
         ] {
             self.single(name, help, value);
         }
+        let followed = overview.followed_ms().map(|ms| ([], ms as f64 / 1000.0));
+        self.add("standby_timestamp_seconds", "A standby has all writes from before then", [], followed);
         let lag = overview.feed_lag_ms().map(|ms| ([], ms as f64 / 1000.0));
         self.add("feed_lag_seconds", "The time since the change feed's archive took a beat", [], lag);
     }

@@ -11,7 +11,7 @@ use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{Millis, Role};
 
-use super::limits::{CERTIFICATE_WARNING, FEED_BEHIND_MS, OLD_KEY_QUIET, STUCK_LOCK_MS};
+use super::limits::{CERTIFICATE_WARNING, FEED_BEHIND_MS, OLD_KEY_QUIET, STANDBY_BEHIND_MS, STUCK_LOCK_MS};
 use super::meanings::*;
 use super::problem::{self, Meaning, Problem, listed};
 use crate::inspect::alerts::{self, Checked};
@@ -276,6 +276,14 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
                 .found("The change feed is behind.")
                 .with_detail(format!("last archived {} s ago", ms / 1_000))
         }),
+        overview
+            .followed_ms()
+            .filter(|&ms| ms < countersign_net::now().unix_ms.saturating_sub(STANDBY_BEHIND_MS))
+            .map(|ms| {
+                STANDBY_BEHIND
+                    .found("This standby is behind.")
+                    .with_detail(format!("it is at {}", crate::output::date(ms)))
+            }),
         Some(overview.left_snapshots()).filter(|left| !left.is_empty()).map(|left| {
             SNAPSHOTS_LEFT
                 .found(format!("Snapshots that were left open: {}.", left.len()))

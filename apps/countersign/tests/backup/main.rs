@@ -13,6 +13,7 @@ mod options;
 mod outage;
 mod remains;
 mod restores;
+mod standby;
 mod transactions;
 
 use std::collections::BTreeMap;

@@ -88,6 +88,15 @@ fn a_restore_gives_the_keys_of_its_time_and_refuses_what_it_cannot_before_it_loa
     assert!(replay(&consumer.entries) == expected, "the feed lacks what the restores wrote");
 }
 
+/// Leaves out any file that is still being written.
+pub fn copy_archive(source: &Cluster, folder: &str, bucket: &Bucket) {
+    for path in files(&source.dir().join(folder)).into_iter().filter(|it| !text(it).contains('#')) {
+        bucket
+            .objects()
+            .insert(text(path.strip_prefix(source.dir()).unwrap()).into(), fs::read(&path).unwrap());
+    }
+}
+
 /// A backup, and in the bucket a feed that takes more than one stretch to replay. Returns the restore's words, and its data.
 fn long_history(source: &Cluster, bucket: &Bucket) -> (String, Data) {
     let (backup, mut client) = (source.scratch().join("backup"), source.client());
@@ -103,11 +112,7 @@ fn long_history(source: &Cluster, bucket: &Bucket) -> (String, Data) {
     }
     Consumer::new(source).catch_up();
     source.terminate(&["feeder1"]);
-    for path in files(&source.dir().join("feed")) {
-        bucket
-            .objects()
-            .insert(text(path.strip_prefix(source.dir()).unwrap()).into(), fs::read(&path).unwrap());
-    }
+    copy_archive(source, "feed", bucket);
     let (digest, signer) = (digest_of(&backup), feeder_key(source));
     (
         format!(

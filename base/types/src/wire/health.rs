@@ -236,6 +236,8 @@ pub struct NodeStats {
     pub paused_percent: u8,
     /// Ranges that it leads in which a restore has closed some keys.
     pub restoring: u32,
+    /// In a standby, the Unix time before which those that it leads have all of the other cluster's writes.
+    pub followed_ms: Option<Millis>,
     /// How long ago the change feed's archive last took a beat. `None` while the feed is off.
     pub feed_lag_ms: Option<Millis>,
     /// The snapshots that are open in the ranges that it leads.

@@ -50,7 +50,12 @@ impl Node {
                 u32::from(env.starts.awaits_witnesses(env.me, &copy.latest().voters));
             counted.leaders += u32::from(copy.serves());
             counted.snapshots.extend(replica.open_snapshots());
-            counted.restoring += u32::from(copy.serves() && !copy.summary.closed.is_empty());
+            if !copy.summary.closed.is_empty() && copy.serves() {
+                let followed_ms =
+                    copy.summary.closed.iter().map(|it| Some(it.stage.followed()?.time_ms)).min().flatten();
+                counted.restoring += u32::from(followed_ms.is_none());
+                counted.followed_ms = followed_ms.into_iter().chain(counted.followed_ms).min();
+            }
             self.survey.add(replica, &last, env, &mut counted);
             if env.chain.map().orders().len() > 0 {
                 counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));

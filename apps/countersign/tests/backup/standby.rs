@@ -1,0 +1,128 @@
+//! A second cluster follows the feed's archive, and is promoted.
+
+use std::fs;
+use std::process::Command;
+use std::thread;
+use std::time::SystemTime;
+
+use countersign_testkit::{Cluster, Group, Spec, eventually, program};
+use serde_json::Value;
+
+use crate::bucket::{Bucket, Response};
+use crate::consumer::{Consumer, listing, replay, unix_ms};
+use crate::feed::{spell, until};
+use crate::ledger::{self, ALL_CENTS, Teller, trial_balance};
+use crate::moments::copy_archive;
+use crate::one_moment::with_transfers;
+use crate::options::{assert_fails, create, restore};
+use crate::restores::call;
+use crate::{assert_refused, cluster, second_cluster, text};
+
+/// Returns it with the options that name the archive.
+fn standby_of(source: &Cluster) -> (Cluster, [String; 2]) {
+    let (standby, backup, [feed, signer, end]) =
+        (second_cluster(2), source.scratch().join("backup"), until(source, "end"));
+    create(source, &backup, &[]).unwrap();
+    Consumer::new(source).catch_up();
+    assert_fails(standby.ask(&["standby", "promote", &feed, &signer]), "no standby");
+    restore(&standby, &backup, &[&feed, &signer, &end, "--standby"]).unwrap();
+    (standby, [feed, signer])
+}
+
+/// Starts a follower, and waits until the standby has all that has been acknowledged.
+fn follow(standby: &Cluster, options: &[String; 2]) -> Group {
+    let (mut group, now_ms) = (Group::default(), unix_ms(SystemTime::now()));
+    group.start(
+        Command::new(program("countersign"))
+            .args(["standby", "follow", "--dir", text(standby.dir())])
+            .args(options),
+    );
+    eventually("the standby catches up", || {
+        let followed_ms = standby.ask::<Value>(&["status"])?["followed_ms"].as_u64();
+        (followed_ms > Some(now_ms)).then_some(()).ok_or(format!("it is at {followed_ms:?}"))
+    });
+    group
+}
+
+#[test]
+fn a_standby_balances_after_its_primary_is_lost_and_takes_each_missing_payment_once() {
+    let splits = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&splits, ledger::split_keys()).unwrap();
+    let spec = Spec {
+        nodes: 3,
+        racks: 3,
+        split_keys: Some(splits.path().into()),
+        arguments: vec!["--feeders=1".into()],
+        ..Spec::default()
+    };
+    let mut source = Cluster::start(spec);
+    Teller::new(source.routers(), 0).open_accounts();
+    let (standby, [feed, signer], _followers) =
+        with_transfers(&mut source, Teller::pay_until, |source, await_transfers| {
+            let (mut standby, options) = standby_of(source);
+            drop(follow(&standby, &options));
+            let first = follow(&standby, &options);
+            standby.enact("split {100}");
+            let leader = Vec::from_iter(standby.locate("{100}").leader);
+            standby.kill(&leader);
+            standby.restart(&leader);
+            let second = follow(&standby, &options);
+            assert!(standby.client().call(&["GET", "{000}balance"]).unwrap().asks_to_try_again());
+            // For the standby, the primary is lost here.
+            source.kill(&["feeder1"]);
+            await_transfers();
+            (standby, options, [first, second])
+        });
+    let beat =
+        standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap()["until"]["beat"].as_u64();
+    assert_fails(standby.ask(&["standby", "follow", &feed, &signer]), "has been promoted");
+    source.restart(&["feeder1"]);
+    let mut consumer = Consumer::new(&source);
+    consumer.catch_up();
+    let (held, lacking): (Vec<_>, Vec<_>) =
+        consumer.entries.iter().partition(|entry| Some(entry.beat()) <= beat);
+    assert!(listing(&standby) == replay(held.iter().copied()), "the standby differs from the feed");
+    assert!(listing(&standby) != listing(&source));
+    assert_eq!(trial_balance(&Teller::new(standby.routers(), 0).list("")), ALL_CENTS);
+
+    let resent = held.iter().rev().take(300).chain(&lacking);
+    let ids =
+        Vec::from_iter(resent.filter_map(|entry| entry.text("once")?["pay".len()..].parse::<u64>().ok()));
+    thread::scope(|scope| {
+        for ids in ids.chunks(ids.len().div_ceil(16)) {
+            let mut teller = Teller::new(standby.routers(), 0);
+            scope.spawn(move || ids.iter().for_each(|&id| _ = teller.pay(id)));
+        }
+    });
+    assert!(listing(&standby) == listing(&source), "after the payments were sent again");
+    standby.assert_clean();
+}
+
+#[test]
+fn a_planned_switch_loses_nothing_though_a_follower_left_the_ranges_at_different_beats() {
+    let source = cluster(2, &["--feeders=1"]);
+    let ((standby, [feed, signer]), mut consumer) = (standby_of(&source), Consumer::new(&source));
+    // These change only one of the standby's two ranges.
+    for id in 0..2 {
+        call(&mut source.client(), &format!("ONCE {id} ATOMIC ADD {{a}} 5 ADD {{b}} -5"));
+        consumer.catch_up();
+    }
+    let bucket = Bucket::default();
+    copy_archive(&source, "feed/beats", &bucket);
+    let link = bucket.link(|bucket, request| match bucket.answer(request) {
+        Response { status: 404, .. } => Response::new(403, ""),
+        found => found,
+    });
+    assert_refused(
+        link.run(&standby, &format!("standby follow --feed s3://bucket/feed {signer}")),
+        "cannot read beats/",
+    );
+
+    let stranger = format!("--feed-signed-by={}", countersign_credentials::generate_key().public());
+    assert_fails(standby.ask(&["standby", "promote", &feed, &stranger]), "not signed by that key");
+    call(&mut source.client(), "SET last 1");
+    standby
+        .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())])
+        .unwrap();
+    assert_eq!(listing(&standby), listing(&source));
+}
