@@ -89,7 +89,8 @@ impl DataAccess {
         let (folder, charter) = (Folder::new(&self.access.dir)?, panel.charter());
         let asker_will_do = charter.role(panel.asker()).is_some_and(|role| roles.contains(&role));
         let asking = asker_will_do.then(|| self.access.key_path()).transpose()?;
-        let members = roles.iter().flat_map(|&role| charter.with_role(role));
+        let members =
+            roles.iter().flat_map(|&role| charter.with_role(role)).filter(|id| !charter.feeders.contains(id));
         let nearby = || members.map(|id| folder.key(charter.name(id))).find(|path| path.exists());
         self.router_key.clone().or(asking).or_else(nearby).with_context(|| {
             let option = if roles.contains(&Role::Reader) { "a reader's --key" } else { "--router-key" };
