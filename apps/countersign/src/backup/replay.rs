@@ -5,6 +5,7 @@
 
 use std::iter::Peekable;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::Error;
@@ -22,7 +23,8 @@ use super::fold::Fold;
 use super::limits::*;
 use super::progress::Progress;
 use super::selection::Selection;
-use super::sequel::{Reading, Sequel};
+use super::sequel::{Reading, Sequel, Stretch};
+use super::threads;
 use crate::output::SpanText;
 
 /// Takes as many as one command should hold.
@@ -33,18 +35,28 @@ pub fn batch<T>(all: &mut Peekable<impl Iterator<Item = T>>, weight: impl Fn(&T)
 }
 
 /// Reads every record, and says whether any changes a selected key.
-pub async fn verify(sequel: &Sequel, selection: &Selection) -> Result<bool> {
-    let (mut reading, mut has_changes) = (Reading::default(), false);
-    let progress = Progress::of_feed("verifying the feed", sequel.stretches.len());
-    for stretch in &sequel.stretches {
+pub async fn verify(sequel: &Sequel, selection: &Selection, threads: usize) -> Result<bool> {
+    let (progress, has_changes) =
+        (Progress::of_feed("verifying the feed", sequel.stretches.len()), AtomicBool::new(false));
+    let verify = async |stretch: &Stretch, reading: &mut Reading| {
+        let mut is_changed = false;
         sequel
-            .read(stretch, &mut reading, |change| {
-                selection.change(change).map(|it| has_changes |= it.is_some())
-            })
+            .read(stretch, reading, |change| selection.change(change).map(|it| is_changed |= it.is_some()))
             .await?;
+        has_changes.fetch_or(is_changed, Ordering::Relaxed);
         progress.add_stretch(stretch.bytes());
+        anyhow::Ok(())
+    };
+    // Only until the backup's last mark does one stretch depend on another.
+    let marked = sequel.stretches.iter().rposition(|it| !it.may_be_skipped()).map_or(0, |last| last + 1);
+    let mut reading = Reading::default();
+    for stretch in &sequel.stretches[..marked] {
+        verify(stretch, &mut reading).await?;
     }
-    Ok(has_changes)
+    threads::for_each(&sequel.stretches[marked..], threads, async |it| {
+        verify(it, &mut reading.clone()).await
+    })?;
+    Ok(has_changes.into_inner())
 }
 
 /// Takes each of the keys in `own` from wherever it is to the sequel's end. They must hold the backup.
@@ -58,19 +70,32 @@ pub async fn run(sequel: &Sequel, closure: &Closure<'_>, own: &Span, at_once: us
         | Change::Once { group: key, .. } => own.contains(key),
         Change::Purge(_) | Change::Snapshot { .. } => true,
     };
-    for stretch in &sequel.stretches {
-        let (due, mut fold) = (Vec::from_iter(closure.own(closed.clone(), stretch.from)), Fold::default());
+    let mut read = async |stretch: &Stretch| {
+        let mut fold = Fold::default();
+        let take = |change: &Change| {
+            closure.selection.change(change)?.filter(is_own).map_or(Ok(()), |it| fold.apply(it))
+        };
+        sequel.read(stretch, &mut reading, take).await.map(|()| fold)
+    };
+    let mut ahead = None;
+    for (index, stretch) in sequel.stretches.iter().enumerate() {
+        let due = Vec::from_iter(closure.own(closed.clone(), stretch.from));
+        let fold = match ahead.take() {
+            Some(fold) => fold,
+            None if due.is_empty() && stretch.may_be_skipped() => Fold::default(),
+            None => read(stretch).await?,
+        };
         if !due.is_empty() {
-            let take = |change: &Change| {
-                closure.selection.change(change)?.filter(is_own).map_or(Ok(()), |it| fold.apply(it))
-            };
-            sequel.read(stretch, &mut reading, take).await?;
             let replay =
                 async |span| closure.replay_span(span, [stretch.from, stretch.to], &fold).await.map(drop);
-            stream::iter(due).map(Ok).try_for_each_concurrent(at_once, replay).await?;
+            let sending = stream::iter(due).map(Ok).try_for_each_concurrent(at_once, replay);
+            // The next is folded while the nodes work.
+            let folding = async {
+                let Some(next) = sequel.stretches.get(index + 1) else { return Ok(None) };
+                read(next).await.map(Some)
+            };
+            ((), ahead) = futures_util::try_join!(sending, folding)?;
             closed = closure.look_at(own).await?;
-        } else if !stretch.may_be_skipped() {
-            sequel.read(stretch, &mut reading, |_| Ok(())).await?;
         }
         progress.add_stretch(stretch.bytes());
     }

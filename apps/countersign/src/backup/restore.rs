@@ -265,7 +265,9 @@ impl Job {
     /// Reads what this machine is to write. The one that begins also makes sure that there is something to restore.
     async fn verify(&self, own: &[usize]) -> Result<()> {
         let has_changes = match &self.sequel {
-            Some(sequel) => replay::verify(sequel, &self.selection).await? || sequel.is_for_standby(),
+            Some(sequel) => {
+                replay::verify(sequel, &self.selection, self.parallel).await? || sequel.is_for_standby()
+            }
             None => false,
         };
         let is_enough =

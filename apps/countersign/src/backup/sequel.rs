@@ -65,7 +65,7 @@ pub struct Stretch {
 }
 
 /// What one stretch leaves for the reading of the next.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reading {
     /// The homes whose marks have been passed.
     marks: BySpan<bool>,
