@@ -5,12 +5,12 @@ use std::process::Command;
 use std::thread;
 use std::time::SystemTime;
 
-use countersign_testkit::{Cluster, Group, Spec, eventually, program};
+use countersign_testkit::{Cluster, Group, Reply, Spec, eventually, program};
 use serde_json::Value;
 
 use crate::bucket::{Bucket, Response};
 use crate::consumer::{Consumer, listing, replay, unix_ms};
-use crate::feed::{spell, until};
+use crate::feed::{on_archive, spell, until};
 use crate::ledger::{self, ALL_CENTS, Teller, trial_balance};
 use crate::moments::copy_archive;
 use crate::one_moment::with_transfers;
@@ -125,4 +125,46 @@ fn a_planned_switch_loses_nothing_though_a_follower_left_the_ranges_at_different
         .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())])
         .unwrap();
     assert_eq!(listing(&standby), listing(&source));
+}
+
+#[test]
+fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
+    let mut source = cluster(2, &["--feeders=1"]);
+    let ((standby, [feed, signer]), mut consumer) = (standby_of(&source), Consumer::new(&source));
+    call(&mut source.client(), "SET before 1");
+    consumer.catch_up();
+    let before = listing(&source);
+    source.terminate(&["feeder1"]);
+    source.enact("feeders --remove feeder1");
+    eventually("every node has dropped its records", || {
+        let status = source.ask::<Value>(&["status"])?;
+        let is_off = status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|node| node["stats"].get("feed_lag_ms").unwrap().is_null());
+        is_off.then_some(()).ok_or(status.to_string())
+    });
+    call(&mut source.client(), "SET missed 1");
+    source.enact("feeders --add feeder1");
+    source.restart(&["feeder1"]);
+
+    let mut reader = consumer.connect();
+    let refusal = eventually("the gap is archived", || match call(&mut reader, "XRANGE feed: - +") {
+        Reply::Error(refusal) if refusal.starts_with("FEEDGONE") => Ok(refusal),
+        other => Err(format!("{other:?}")),
+    });
+    call(&mut source.client(), "SET after 1");
+    let beyond = refusal.rsplit(' ').next().unwrap();
+    assert!(matches!(call(&mut reader, &format!("XREAD STREAMS feed: {beyond}")), Reply::Array(_)));
+    assert_refused(on_archive(&source, "verify", &[]), "gap");
+    let options = [&feed, &signer, "--until=end", "--under=old/"];
+    assert_fails(restore(&source, &source.scratch().join("backup"), &options), "has a gap");
+    assert_fails(standby.ask(&["standby", "follow", &feed, &signer]), "has a gap");
+    assert_fails(
+        standby.ask(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())]),
+        "has a gap",
+    );
+    standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap();
+    assert_eq!(listing(&standby), before);
 }
