@@ -147,12 +147,14 @@
 - [Rebuilding the node around a Raft crate](decisions/rebuilding-the-node.md). Raft as a crate, and jobs that return actions.
 - [Restarts that rest on proof](decisions/restart-proofs.md). One proof for a stop, a crash and a reboot, and no timer.
 - [A restore as one change](decisions/restores.md). Each range keeps the spans that a restore has closed, and the first tag decides its end.
+- [Restoring to a moment, and the standby](decisions/restoring-to-a-moment.md). A backup's snapshot leaves marks in the feed. The replay is folded in memory, and the ranges' stages say how far it has come.
 - [Opening the node's seams](decisions/seams-of-the-node.md). One gate for serving, one file for what a range hands on, and one stream of changes.
 - [Ending a dispute, and keeping what is given up](decisions/settling-disputes.md). Operators sign what a disputed row holds, and nodes keep what they give up.
 - [Short turns: views of the store, and counted budgets](decisions/short-turns.md). Counted budgets, reads on other threads, and a limit on one command.
 - [A node that is slow, but not down](decisions/slow-nodes.md). A node compares its own lag with its peers'.
 - [Owners and leases for snapshots](decisions/snapshot-leases.md). The owner is in the token, and a backup renews an hour's lease.
 - [One moment of the whole cluster](decisions/the-cut.md). Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values.
+- [The feed's archive](decisions/the-feeds-archive.md). A chain of signed manifests, one writer chosen by Paxos on the store itself, and a stream that keeps nothing for its readers.
 - [The hot path, rebuilt once](decisions/the-hot-path.md). The budget, what each step gained, and what is left.
 - [A range's clock](decisions/the-ranges-clock.md). It moves only by ticks that two voters sign, so no one node ends an id early.
 - [Tuned builds](decisions/tuned-builds.md). A script compiles the program with a profile of its own run.
@@ -207,6 +209,7 @@
 - [Running the planted bugs of the store and of repair](measurements/planted-bugs-of-the-store.md). The store's tests caught all 14 of their bugs. Those of repair missed four of eight, and mending them found two faults of the product.
 - [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
 - [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
+- [Reading and replaying the feed](measurements/reading-and-replaying-the-feed.md). At 100,000 writes a second a record is readable within 1.5 s at p99. A restore replays 270,000 plain writes a second, but only 50,000 transfers.
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)
