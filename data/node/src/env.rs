@@ -269,6 +269,11 @@ impl Environment for Env {
         self.peers.alone.is_out(node) || self.is_retired(node)
     }
 
+    fn is_lost(&self, node: ProcessId) -> bool {
+        let map = self.chain.map();
+        self.is_retired(node) || map.is_dead(node) || map.is_silent(node)
+    }
+
     fn knows_of_start(&self, node: ProcessId) -> bool {
         self.starts.is_known_to(node, 0)
     }

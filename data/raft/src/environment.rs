@@ -27,6 +27,11 @@ pub trait Environment {
         false
     }
 
+    /// For a node that is out: whether approvers have lost it too, or operators have retired it.
+    fn is_lost(&self, node: ProcessId) -> bool {
+        self.is_out(node)
+    }
+
     /// Whether a leader sends [`RaftMessage::Early`]. That saves a write one sync's time, for a message more to each follower.
     fn sends_early(&self) -> bool {
         false

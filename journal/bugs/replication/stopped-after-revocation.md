@@ -29,3 +29,14 @@
 - **A false `forged-membership`.** The follower in the sixth row also accused the honest leader. A step of the wrong version now accuses only a leader that logged it itself.
 - **A learner applied an entry that only its leader had** (`forks` 95201383), because a liar called it committed. A leader now counts as a witness only as far as it has said so itself.
 - **A `writes-dropped` for mere upkeep** replaced the detail of one that named a key. None is raised if the log still shows that no write is dropped.
+
+## Two more tries, neither kept
+
+We looked for one rule that would end the stuck moves.
+
+| Try | Stuck moves | Why it was not kept |
+|---|---|---|
+| After operators' word, a recovering copy stops waiting for a log that has other entries under its own terms | 14 of 5,000, from 22 | It weakens recovery, and the copy then only votes for the fork |
+| A copy that has refused a fork claims its own entries against the joiner, which then gives way (branch `history-bound-fork`) | 31 of 12,000 | A new state for a small gain |
+
+Of ten runs that remained, two seem to be the test's own doing: it retires the leaving copy at version 3, which a liar can reach without removing it. In most of the others a restarted copy waits for a joiner's longer log of a *later* term, so no hash shows that there is a fork.

@@ -166,7 +166,11 @@ impl<C: Change> Raft<C> {
         let lacks_quorum =
             is_overdue && is_leader && accounts.awaited.is_some_and(|(index, _)| index > wanted);
         let is_lock = accounts.would_drop.is_some_and(|link| accounts.lock(log) >= link.at.index);
-        if (lacks_witness && (passable < wanted || !is_sure) && *data == Data::Whole) || lacks_quorum {
+        let is_barred =
+            || accounts.voters().any(|it| env.is_out(it.seat.node) && !self.does_without(it, env));
+        if (lacks_witness && (passable < wanted || !is_sure || is_barred()) && *data == Data::Whole)
+            || lacks_quorum
+        {
             Some(Reason::News(wanted))
         } else if !account.is_met || account.untold > 0 || is_lock || accounts.odds.is_some() {
             Some(Reason::News(0))

@@ -169,15 +169,20 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// A voter that this one has left out still needs its word, so the two cannot part unless each has left the other out.
+    /// But no one needs a learner's word. A liar could give it another history, and with it outvote the voter for an image.
+    #[inline]
+    pub(super) fn does_without(&self, account: &Account, env: &dyn Environment) -> bool {
+        let (State { members, me, .. }, node) = (&self.state, account.seat.node);
+        account.is_gone
+            || (env.is_out(node) && (members.committed().voters.contains(me) || env.is_lost(node)))
+    }
+
     #[inline]
     fn accounted_through(&self, wanted: Index, env: &dyn Environment) -> Index {
         self.state.accounts.voters().fold(wanted, |through, account| {
             let credit = self.credit(account);
-            if credit >= through || account.is_gone || env.is_out(account.seat.node) {
-                through
-            } else {
-                credit
-            }
+            if credit >= through || self.does_without(account, env) { through } else { credit }
         })
     }
 
@@ -211,7 +216,7 @@ impl<C: Change> Raft<C> {
         let passed = |account: &Account| self.passed_by(account);
         let allows = |account: &Account| match account {
             _ if account.lacked(log).is_some() => Some(passed(account)),
-            _ if !account.is_voter || account.is_gone || env.is_out(account.seat.node) => None,
+            _ if !account.is_voter || self.does_without(account, env) => None,
             // It may yet tell this copy of entries that its disk has lost.
             Account { is_met: false, .. } => Some(passed(account)),
             // The only voter that is left may also take it past its turning point.

@@ -86,6 +86,14 @@ fn a_late_word_that_an_entry_is_overruled_releases_nothing_that_was_passed_since
 }
 
 #[test]
+fn a_learner_that_has_left_a_voter_out_takes_no_history_that_could_replace_that_voters() {
+    for seed in [5_919, 15_007] {
+        let outcome = outcome(Cast::Move, seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it == STUCK), "seed {seed}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_move_keeps_one_history_beside_a_liar() {
     run(Cast::Move, 0..5_000);
 }

@@ -57,6 +57,7 @@ pub struct View {
     random: RefCell<Random>,
     unheard: Vec<ProcessId>,
     out: Vec<ProcessId>,
+    revoked: Option<ProcessId>,
     seated: Option<Seat>,
     sends_early: bool,
 }
@@ -80,6 +81,10 @@ impl Environment for View {
 
     fn is_out(&self, node: ProcessId) -> bool {
         self.out.contains(&node)
+    }
+
+    fn is_lost(&self, node: ProcessId) -> bool {
+        self.revoked == Some(node)
     }
 
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
@@ -194,6 +199,7 @@ impl Range {
                 random: Random::seed_from_u64(random.random()).into(),
                 unheard: Vec::new(),
                 out: Vec::new(),
+                revoked: None,
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
             };
@@ -476,7 +482,7 @@ impl Range {
         self.trace(|| {
             let (term, sure, owed) = (raft.term(), raft.may_answer(), raft.owed());
             let [end, passed, commit] = [end, passed, commit].map(|it| format!("{}#{:02x}", describe::position(it.at), it.hash.0[0]));
-            format!("      {me}: term {term} log {end} passed {passed} commit {commit} owed {owed} sure {sure} leads {}", raft.leads())
+            format!("      {me}: term {term} log {end} passed {passed} commit {commit} owed {owed} sure {sure} v{}..{} leads {}", raft.members().committed().version, raft.members().latest().version, raft.leads())
         });
         let is_sure = raft.may_answer();
         let parts = |link| !self.tree.extends(link, answered) && !self.tree.extends(answered, link);
@@ -545,6 +551,7 @@ impl Range {
         let liar = self.liar.node;
         for at in 0..self.copies.len() {
             (self.copies[at].view.out, self.copies[at].view.unheard) = (vec![liar], Vec::new());
+            self.copies[at].view.revoked = Some(liar);
             self.drive(at, |raft, env, out| {
                 raft.pardon();
                 raft.forgive(liar, env, out);
