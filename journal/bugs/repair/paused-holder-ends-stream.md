@@ -6,6 +6,6 @@
 
 **Fix.** An overdue piece counts against a stream only while a new round could succeed. Otherwise the copy waits, for as long as the holders keep the image.
 
-**Review.** Another model read the fix, and found nothing wrong. The wait is bounded as for any image. A holder that stays away is given up as a source, and its overdue pieces then count again.
+**Review.** Another model read the fix, and found it sound but short. A holder that is cut off, and not paused, let its image go after 5 s (`outages` 120001017). Both ends of a stream now wait up to 30 s, unless approvers have lost the other.
 
 **Test.** `a_copy_keeps_its_image_through_a_pause_of_one_of_only_two_holders`, and the planted bug `paused-holder-ends-stream`.

@@ -177,7 +177,8 @@ impl Receiver {
                 self.sources.iter().for_each(|seat| out.send(*seat, body()));
             }
         }
-        *waited_ms < env.peers.patience(HOLD_MS).max(PULL_AGAIN_MS << *doublings)
+        let patience_ms = if self.is_streamed && !can_begin_anew { STALLED_IMAGE_MS } else { HOLD_MS };
+        *waited_ms < env.peers.patience(patience_ms).max(PULL_AGAIN_MS << *doublings)
     }
 
     /// Keeps a piece that it has asked for, and returns whether it is one.

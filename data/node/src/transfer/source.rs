@@ -208,8 +208,15 @@ impl Source {
         }
     }
 
+    /// A stream needs this holder to its end, so it outlasts a cut link to an asker that approvers have not lost.
     pub fn expire(&mut self, env: &Env) {
-        self.0.retain(|held| env.now() < held.until);
+        self.0.retain(|Held { asker, until, stage, .. }| {
+            let is_stream = matches!(stage, Stage::Frozen(image) if image.contents.is_streamed);
+            let is_awaited = is_stream
+                && env.peers.steady_for(asker.node, env.now()) < HOLD_MS
+                && !env.is_lost(asker.node);
+            env.now() < until + if is_awaited { STALLED_IMAGE_MS } else { 0 }
+        });
     }
 
     pub fn offer(&mut self, asker: Seat, nonce: u64) -> Offer {

@@ -92,16 +92,36 @@ fn a_holder_that_sends_no_hashes_does_not_stop_a_move() {
     cluster.settle();
 }
 
-#[test]
-fn a_copy_keeps_its_image_through_a_pause_of_one_of_only_two_holders() {
+/// The third voter is dead, and each of the others in turn has `trouble` while the new copy takes its image.
+fn assert_takes_one_image(trouble: impl Fn(&mut Cluster, ProcessId, ProcessId)) {
     for place in 0..2 {
         let mut cluster = with_several_pieces();
         let (voters, spare) = (cluster.voters(), cluster.spare());
         cluster.crash(voters[2]);
         cluster.run_until("it had some rows", |it| rows(it, spare) > 0);
-        cluster.stall(&[voters[place]], 2_600, |it| assert!(rows(it, spare) < 8));
+        trouble(&mut cluster, voters[place], spare);
         cluster.run_until("the copy moved", |it| it.voters().contains(&spare));
-        let is_first = |sent: &&Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(it)) if it.number == 0);
-        assert_eq!(cluster.history.iter().filter(is_first).count(), 1, "with voter {place} paused");
+        let is_first = |sent: &&Sent| match &sent.message {
+            Message::Replica(ReplicaMessage::Piece(piece)) => piece.number == 0,
+            _ => false,
+        };
+        assert_eq!(cluster.history.iter().filter(is_first).count(), 1, "with trouble at voter {place}");
     }
+}
+
+#[test]
+fn a_copy_keeps_its_image_through_a_pause_of_one_of_only_two_holders() {
+    assert_takes_one_image(|cluster, holder, spare| {
+        cluster.stall(&[holder], 2_600, |it| assert!(rows(it, spare) < 8))
+    });
+}
+
+#[test]
+fn a_copy_keeps_its_image_through_a_long_cut_from_one_of_only_two_holders() {
+    assert_takes_one_image(|cluster, holder, spare| {
+        cluster.lose(move |sent| sent.touches(holder) && sent.touches(spare));
+        cluster.run(7_000);
+        assert!(rows(cluster, spare) < 8);
+        cluster.heal();
+    });
 }
