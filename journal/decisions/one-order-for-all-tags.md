@@ -1,6 +1,6 @@
 # Checking one order for all tags
 
-> **Checking.** The simulator looks for a cycle, and the judge of real processes for an order. Snapshots and reads each get their own.
+> **Checking.** The simulator looks for a cycle, and the judge of real processes for an order.
 
 ## The problem
 
@@ -23,7 +23,7 @@ The snapshot kept all three of the manual's promises. Its moment is one of the r
 |---|---|
 | Nodes confirm a hold only once all that they have logged has committed | One slow disk in 450 would fail the attempt |
 | After a hold, a leader's reads wait for those entries | Reads would pause, and a lying leader would not wait |
-| **Judge payments with reads, and payments with snapshots** | Chosen, and the manual now says so. In the simulator each account still has one order for both |
+| Judge payments with reads, and payments with snapshots | Chosen at first, wrongly: it hid a bug. [The product is now mended](reads-and-snapshots-in-one-order.md), and there is one order again |
 
 ## Results
 
@@ -31,12 +31,12 @@ About 3,100 seeds ran with `--payments`, in all seven modes, on four commits. Th
 
 | Failure | Seeds | State |
 |---|---|---|
-| The snapshot above | 1 | The check was too strict |
+| The snapshot above | 1 | We took the check for too strict. Since fixed |
 | [A tick starved a sweep](../bugs/backups/tick-starves-sweep.md) | 1 | Fixed |
 | [An honest leader was reported](../bugs/clients/repeated-refusal-blames-leader.md) | 1 | Fixed |
 | The wait for calm compared a new field | 2 | The check was mended |
-| A move never ends | 2 | Open, and not traced. In one, the emptied source and the learner both pull for ever beside two sound voters. In the other, an altered voter pulls for ever while only one other voter has a copy |
+| A move never ends | 2 | [Since fixed](../bugs/repair/move-stays-open.md) |
 
-Payments are not yet the default. Every change moves the usual 300 seeds, and one of those two was among them.
+Every seed now has payments.
 
 Two runs of `tests/promises`, of 157,000 and 161,000 commands in all, held. Its first three failures were the new check's own: it expected a pipeline to keep its order between tags, dropped a `GET` that was queued in a transaction, and read back one generation too few.

@@ -21,6 +21,8 @@ It built and ran nothing, so every verdict comes from reading, and no mend has b
 
 ## The mends
 
+Mends 1, 4, 5 and 9 have since been applied, and the first in [a wider form](../decisions/reads-and-snapshots-in-one-order.md). Of mend 3 only the manual's sentence was taken, since a drill should not sign `draft vouch` on a user's cluster.
+
 **1. Two orders.** A snapshot holds a write from when it is logged, and a read shows it only later. Say that A is logged before the pause and commits slowly, and B is made in another range just after the pause.
 The snapshot has A without B, and a read across tags can show B without A. No one order explains both. At `689fef66` the simulator compared audits with snapshots (`check_all`), and `62d887a0` demanded one order of everything.
 The commit that split the order names no seed, and we found no page about it.
