@@ -6,13 +6,15 @@
 //! The order of reads does rest on a hold, which keeps copies from [answering outside their logs](crate::range::opening).
 //! A node that gives a hold up therefore refuses its resume.
 
+use std::cell::Cell;
+
 use countersign_types::Millis;
 use countersign_types::moment::{Digest, MAX_PATH, Proof, Tree};
 use countersign_types::snapshot::{
     CutReply, CutRequest, MAX_OPEN, RANGES_PER_MS, SnapshotId, UNKEPT_LIFE_MS,
 };
 
-use crate::limits::{MAX_HOLD_MS, MAX_PAUSE_MS, REST_PER_PAUSE};
+use crate::limits::{LOGGED_READS_PER_PAUSE, MAX_HOLD_MS, MAX_PAUSE_MS, REST_PER_PAUSE};
 
 struct Cut {
     id: SnapshotId,
@@ -46,6 +48,8 @@ pub struct Cuts {
     events: u64,
     /// The latest pause. Holds that join it do not prolong it.
     pause: Pause,
+    /// The reads that have come to be logged since the latest hold.
+    reads: Cell<u32>,
     /// How many ranges the cluster has.
     pub ranges: usize,
 }
@@ -82,6 +86,11 @@ impl Pause {
 impl Cuts {
     pub fn is_pausing(&self, now_ms: Millis) -> bool {
         self.pause.is_on(now_ms)
+    }
+
+    /// Counts a read that would be logged, and returns whether it should wait for the end of the pause instead.
+    pub fn puts_off_read(&self, now_ms: Millis) -> bool {
+        self.is_pausing(now_ms) && self.reads.replace(self.reads.get() + 1) >= LOGGED_READS_PER_PAUSE
     }
 
     pub fn last_event(&self) -> u64 {
@@ -170,6 +179,7 @@ impl Cuts {
         self.pause.begin(now_ms);
         // Those that drivers have left behind give way.
         self.cuts.drain(..self.cuts.len().saturating_sub(MAX_OPEN - 1));
+        self.reads.set(0);
         let tree = last_changes();
         let root = tree.root();
         let extra_ms = (self.ranges / RANGES_PER_MS) as Millis;

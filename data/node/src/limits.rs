@@ -389,6 +389,8 @@ pub const MAX_PAUSE_MS: Millis = 250 - countersign_types::machine::TICK_MS;
 /// Reads go through the log from a snapshot's hold, so a node waits no longer for the resume. A driver that waits out a
 /// silent node takes a fifth of this.
 pub const MAX_HOLD_MS: Millis = 2_000;
+/// A logged read costs as much as a write. A busy node that logged all its reads in a pause would be late for the resume.
+pub const LOGGED_READS_PER_PAUSE: u32 = 64;
 /// After a pause, a node begins no other for this many times as long. So writes run for four fifths of the time.
 pub const REST_PER_PAUSE: Millis = 4;
 /// How often a leader whose range has snapshots sees whether they should go, or have gone.

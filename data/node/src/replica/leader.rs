@@ -5,7 +5,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::snapshot::Phase;
-use countersign_types::wire::client::Outcome;
+use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::replica::{Action, Job, Written};
 
 use super::turn::{Tenure, Turn};
@@ -135,6 +135,9 @@ impl Leader {
         }
         let changes_data = call.command.changes_data();
         if !copy.may_serve(if changes_data { Service::Change } else { Service::Entry }, env) {
+            return Ok(Served::Wait);
+        }
+        if call.wanted == Wanted::Claim && env.local.cuts.puts_off_read(env.now()) {
             return Ok(Served::Wait);
         }
         if let Some(refusal) = gate::refusal(copy, Some(&self.disputes), &call.command) {

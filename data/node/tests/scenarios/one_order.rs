@@ -99,3 +99,20 @@ fn nodes_give_up_on_a_driver_that_does_not_resume() {
     assert_eq!(ask(&mut cluster, &resumes), Vec::from_iter(resumes.iter().map(lapsed)));
     assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE);
 }
+
+#[test]
+fn a_busy_node_logs_only_some_of_the_reads_in_a_pause_and_answers_the_others_after_it() {
+    for is_resumed in [true, false] {
+        let mut cluster = two_ranges();
+        let last = |it: &Cluster| it.copy(it.voters()[0], FIRST).unwrap().last.index;
+        let (before, mut ends) = (last(&cluster), hold(&mut cluster));
+        (0..300).for_each(|key| cluster.submit_command(1, get(&format!("b{key}"))));
+        cluster.run(60);
+        assert!(last(&cluster) - before < 100);
+
+        ends.iter_mut().filter(|_| !is_resumed).for_each(|(_, request)| *request = CutRequest::Forget);
+        ask(&mut cluster, &ends);
+        let results = Vec::from_iter(std::iter::from_fn(|| cluster.poll_result(1)));
+        assert_eq!(results, vec![Ok(Reply::One(Value::Nil)); 300]);
+    }
+}
