@@ -18,7 +18,7 @@
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
 - [A model check that keeps the accounts](decisions/model-with-accounts.md). Raft's exhaustive model forgets what guards against a liar. A second, small one runs three whole copies through every order of a few writes and faults.
 - [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
-- [Checking one order for all tags](decisions/one-order-for-all-tags.md). The simulator looks for a cycle, and the judge of real processes for an order. Snapshots and reads each get their own.
+- [Checking one order for all tags](decisions/one-order-for-all-tags.md). The simulator looks for a cycle, and the judge of real processes for an order.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
 - [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.
 - [What the simulator found](decisions/simulator.md). Storms with calms between them, and the bugs that they found. **Later reversed in part.** Its hand-written models and kept seeds are gone.
@@ -575,6 +575,7 @@
 - [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
 - [A loss went unreported after 64 merges](bugs/replication/loss-unreported-after-many-merges.md)
 - [A machine that is put back with its memory](bugs/replication/machine-put-back-with-memory.md)
+- [A liar and a learner could replace a voter's history](bugs/replication/misled-learner-outvotes-a-voter.md)
 - [A new node's copy waited for good beside a lost voter](bugs/replication/new-disk-waits-for-good.md)
 - [A restart forgot that a witness had called the disk old](bugs/replication/objections-lost-in-restart.md)
 - [A disk that a witness knew to be old could be vouched for](bugs/replication/old-disk-vouched.md)

@@ -327,6 +327,21 @@ fn a_range_that_has_merged_since_the_hold_does_not_open_the_snapshot() {
 }
 
 #[test]
+fn nor_does_one_that_has_merged_since_the_hold_while_that_still_stands() {
+    let mut cluster = cluster_with("a");
+    let upper = cluster.split("m");
+    cluster.settle();
+    cluster.order_merge();
+    let is_note = |sent: &Sent| matches!(sent.message, Message::Replica(_));
+    cluster.lose(is_note);
+    let resumes = hold(&mut cluster);
+    cluster.heal();
+    cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(upper));
+    assert!(ask(&mut cluster, &resumes).iter().all(|(_, reply)| *reply == CutReply::Resumed));
+    assert_eq!(get_then(&mut cluster, &resumes, "z"), GONE);
+}
+
+#[test]
 fn full_disks_refuse_a_clients_snapshot_but_keep_a_backups() {
     let mut cluster = cluster_with("a");
     cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_full(true));
