@@ -1,22 +1,20 @@
 //! Hands each message from another node to the copy that it is for, if the sender has any business there.
 
-use std::collections::VecDeque;
-
 use countersign_raft::{Environment, RaftMessage, Status, Term};
 use countersign_types::order::{Order, Seat, Shape, Task};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
-use countersign_types::wire::replica::{Body, Note, Usual, UsualRaft};
+use countersign_types::wire::replica::{Body, Note};
+use countersign_types::wire::usual::Usual;
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, Packed};
 use countersign_types::{CopyId, Height, ProcessId, codec};
-use serde::Deserialize;
 
 use crate::env::Env;
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
-use crate::replica::prefetch::{DEPTHS, Use};
+use crate::replica::prefetch::Use;
 use crate::replica::turn::Turn;
 use crate::replicas::Replicas;
 use crate::{merged, placement, unread};
@@ -30,9 +28,14 @@ pub fn handle_notes(
 ) -> Packed<Note> {
     executor.take_work();
     // The usual notes are read where they lie. A batch seldom has any other.
+    let mut rest = batch.bytes();
+    let usual = std::iter::from_fn(|| {
+        let (start, note) = (rest, Note::take(&mut rest)?);
+        Some((note, &start[..start.len() - rest.len()]))
+    });
     let rest = read(
         executor,
-        batch.bytes(),
+        (batch.bytes(), usual),
         room,
         |note| use_of(&note.body),
         |executor, note: Note<Usual>, encoded| {
@@ -44,7 +47,7 @@ pub fn handle_notes(
     );
     let rest = read(
         executor,
-        rest,
+        (rest, codec::take_each(rest, MAX_BATCH_MEMORY_BYTES, usize::MAX)),
         room,
         |_| Use::Append,
         |executor, note: Note, encoded| {
@@ -66,27 +69,30 @@ pub fn handle_notes(
     unread
 }
 
-/// Handles the leading notes that have a `B`, while there is `room`, and returns the rest. `handle` returns a note's work.
+/// Handles the `notes` with which `bytes` begin, while there is `room`, and returns the rest. `handle` returns a note's work.
 #[inline]
-fn read<'a, B: Deserialize<'a>>(
+fn read<'a, B>(
     executor: &mut Executor,
-    mut bytes: &'a [u8],
+    (mut bytes, notes): (&'a [u8], impl Iterator<Item = (Note<B>, &'a [u8])>),
     room: &mut usize,
     use_of: impl Fn(&Note<B>) -> Use,
     mut handle: impl FnMut(&mut Executor, Note<B>, &[u8]) -> usize,
 ) -> &'a [u8] {
-    let mut notes =
-        codec::take_each::<Note<B>>(bytes, MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_BATCH_ITEMS).fuse();
-    let (mut coming, all_bytes) = (VecDeque::with_capacity(DEPTHS + 1), bytes.len());
-    coming.extend(notes.by_ref().take(DEPTHS));
-    while *room > 0 {
-        notes.next().into_iter().for_each(|note| coming.push_back(note));
-        let described =
-            |places| coming.get(places).map(|(note, _): &(Note<B>, _)| (note.range, use_of(note)));
-        executor.replicas.look_ahead(bytes.len() == all_bytes, described);
-        let Some((note, encoded)) = coming.pop_front() else { break };
-        let work = handle(executor, note, encoded) + encoded.len() / NOTE_BYTES_PER_WORK;
-        (bytes, *room) = (&bytes[encoded.len()..], room.saturating_sub(work + executor.take_work()));
+    let (mut notes, mut is_last) = (notes.take(MAX_BATCH_ITEMS), bytes.is_empty());
+    let mut chunk = Vec::with_capacity(bytes.len().min(PREFETCHED_ITEMS));
+    while *room > 0 && !is_last {
+        chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
+        is_last = chunk.len() < PREFETCHED_ITEMS;
+        let mut coming = chunk.drain(..);
+        for handled in 0.. {
+            let described = |places| {
+                coming.as_slice().get(places).map(|(note, _): &(Note<B>, _)| (note.range, use_of(note)))
+            };
+            executor.replicas.look_ahead(handled == 0, described);
+            let Some((note, encoded)) = coming.next().filter(|_| *room > 0) else { break };
+            let work = handle(executor, note, encoded) + encoded.len() / NOTE_BYTES_PER_WORK;
+            (bytes, *room) = (&bytes[encoded.len()..], room.saturating_sub(work + executor.take_work()));
+        }
     }
     bytes
 }
@@ -109,17 +115,15 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
 }
 
 fn is_promise(note: &Note<Usual>) -> bool {
-    matches!(note.body, Usual::Raft(UsualRaft::Promise(_)))
+    matches!(note.body, Usual::Promise(_))
 }
 
 #[inline]
 fn use_of(body: &Usual) -> Use {
     match body {
-        Usual::Raft(UsualRaft::Append(slice) | UsualRaft::Early(slice)) if !slice.entries.is_empty() => {
-            Use::Append
-        }
-        Usual::Raft(UsualRaft::Appended(_)) | Usual::Matched(_) => Use::Commit,
-        Usual::Raft(_) => Use::Progress,
+        Usual::Append(slice) | Usual::Early(slice) if !slice.entries.is_empty() => Use::Append,
+        Usual::Appended(_) | Usual::Matched(_) => Use::Commit,
+        _ => Use::Progress,
     }
 }
 

@@ -8,9 +8,9 @@ use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::feed::BeatNews;
 use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Note, ReplicaMessage};
+use countersign_types::wire::usual::Usual;
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Outbox, Peer, ProcessId, codec};
-use serde::Serialize;
 
 use crate::limits::*;
 
@@ -58,7 +58,11 @@ pub struct Outgoing {
 
 impl Outgoing {
     #[inline]
-    pub fn note(&mut self, to: ProcessId, note: &Note<impl Serialize>) {
+    pub fn usual(&mut self, to: ProcessId, note: &Note<Usual>) {
+        self.add_note(to, |notes| note.push_to(notes));
+    }
+
+    pub fn note(&mut self, to: ProcessId, note: &Note) {
         self.add_note(to, |notes| codec::encode_into(note, notes));
     }
 

@@ -62,6 +62,26 @@ pub fn push_number(mut number: usize, bytes: &mut Vec<u8>) {
     bytes.push(number as u8);
 }
 
+/// As [`take`] does, and quicker for a number of up to three bytes.
+#[inline(always)]
+pub fn take_number<'a, N: Deserialize<'a> + From<u32>>(rest: &mut &'a [u8]) -> Option<N> {
+    #[inline(never)]
+    fn long<'a, N: Deserialize<'a>>(mut rest: &'a [u8]) -> Option<(N, &'a [u8])> {
+        Some((take(&mut rest)?, rest))
+    }
+    let bits = |byte: &u8, place: u32| u32::from(byte & 0x7f) << (7 * place);
+    let (number, after) = match *rest {
+        [low @ ..0x80, after @ ..] => (bits(low, 0).into(), after),
+        [low, high @ ..0x80, after @ ..] => ((bits(low, 0) | bits(high, 1)).into(), after),
+        [low, middle, high @ ..0x80, after @ ..] => {
+            ((bits(low, 0) | bits(middle, 1) | bits(high, 2)).into(), after)
+        }
+        other => long(other)?,
+    };
+    *rest = after;
+    Some(number)
+}
+
 /// Lends `work` an empty buffer that this thread keeps, for bytes that are used at once.
 #[inline]
 pub fn with_buffer<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {

@@ -17,6 +17,7 @@ pub mod replica;
 pub mod roll;
 pub mod routers;
 pub mod transactions;
+pub mod usual;
 pub mod write;
 
 use serde::{Deserialize, Serialize};

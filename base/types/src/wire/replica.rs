@@ -7,10 +7,9 @@ use smallvec::SmallVec;
 
 use super::client::Fingerprint;
 use super::feed::BeatNews;
-use super::history::Promise;
 use super::image::{ImageNote, Listing, Piece};
-use super::raft::{Appended, Index, Link, Position, RaftMessage, SliceView, Term, opens_after};
-use super::write::{InPlace, Logged};
+use super::raft::{Appended, Index, Link, Position, RaftMessage, Term, opens_after};
+use super::write::Logged;
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::clock::{Elapsed, Outlived, Permit, RangeClock, Tick};
@@ -330,21 +329,6 @@ pub struct Note<B = Body> {
     pub to: CopyId,
     pub term: Term,
     pub body: B,
-}
-
-/// The bodies that every write brings, as they lie in a message. Each is encoded as the [`Body`] of the same name is.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Usual<'a> {
-    Raft(#[serde(borrow)] UsualRaft<'a>),
-    Matched(#[serde(borrow)] Matched<InPlace<'a>>),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum UsualRaft<'a> {
-    Append(#[serde(borrow)] SliceView<'a>),
-    Appended(Appended),
-    Promise(Promise),
-    Early(#[serde(borrow)] SliceView<'a>),
 }
 
 /// The sender worked out the same results as the leader for the entries after `after`, through `through`.

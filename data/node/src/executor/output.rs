@@ -8,9 +8,9 @@ use countersign_types::disk::DiskError;
 use countersign_types::dispute::{GivenUp, Kept, Series};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
-use countersign_types::wire::replica::{Body, Matched, Note, Usual};
+use countersign_types::wire::replica::{Body, Matched, Note};
+use countersign_types::wire::usual::Usual;
 use countersign_types::{ProcessId, RangeId, codec};
-use serde::Serialize;
 
 use super::{Executor, Services, is_usual, retain};
 use crate::action::{Action, Actions};
@@ -42,12 +42,8 @@ impl Executor {
         // It confirms only what it has passed, all of which is on its disk.
         let mut matched = checker.news(state, env);
         let is_synced = books.logged_at <= services.wal.synced;
-        let note = |to: Seat, term, message| Note {
-            range,
-            from: me.copy,
-            to: to.copy,
-            term,
-            body: Body::Raft(message),
+        let send = |services: &mut Services, to: Seat, term, body: Usual| {
+            services.outgoing.usual(to.node, &Note { range, from: me.copy, to: to.copy, term, body })
         };
         // One that is overtaken by the next waits no longer.
         let has_waited = books.unsent.is_some();
@@ -64,8 +60,13 @@ impl Executor {
                         message: RaftMessage::Appended(appended),
                         after_sync: false,
                     } => (books.unsent, is_overtaken) = (Some((to, term, appended)), has_waited),
+                    Output::Send { to, term, message: RaftMessage::Promise(promise), after_sync: false } => {
+                        send(services, to, term, Usual::Promise(promise))
+                    }
                     Output::Send { to, term, message, after_sync } => {
-                        services.send(to.node, &note(to, term, message), after_sync && !is_synced)
+                        let note =
+                            Note { range, from: me.copy, to: to.copy, term, body: Body::Raft(message) };
+                        services.send(to.node, &note, after_sync && !is_synced)
                     }
                     _ => unreachable!("it is not usual"),
                 }
@@ -79,7 +80,7 @@ impl Executor {
                 Some((leader, matched)) if (*leader, state.raft.term()) == (to, term) => {
                     matched.appended = Some(appended)
                 }
-                _ => services.outgoing.note(to.node, &note(to, term, RaftMessage::Appended(appended))),
+                _ => send(services, to, term, Usual::Appended(appended)),
             }
         }
         if !state.raft.untold().eq(books.untold.iter().copied()) {
@@ -98,10 +99,8 @@ impl Executor {
             carry_out_actions(replica, env, services, actions, &mut self.own_notes, &mut self.fault);
         }
         if let Some((leader, Matched { after, through, appended, ref confirmations })) = matched {
-            let matched =
-                Matched { after, through, appended, confirmations: confirmations.as_flattened().into() };
-            let note = Note { range, from: me.copy, to: leader.copy, term, body: Usual::Matched(matched) };
-            services.outgoing.note(leader.node, &note);
+            let matched = Matched { after, through, appended, confirmations: confirmations.as_flattened() };
+            send(services, leader, term, Usual::Matched(matched));
         }
         services.scheduler.request(
             range,
@@ -151,7 +150,7 @@ impl Executor {
 
 impl Services {
     #[inline]
-    fn send(&mut self, to: ProcessId, note: &Note<impl Serialize>, must_wait: bool) {
+    fn send(&mut self, to: ProcessId, note: &Note, must_wait: bool) {
         if must_wait { self.wal.hold(to, note) } else { self.outgoing.note(to, note) }
     }
 

@@ -6,7 +6,8 @@ use countersign_raft::{
 use countersign_types::Hash;
 use countersign_types::dispute::History;
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Body, Matched, Usual, UsualRaft};
+use countersign_types::wire::replica::{Body, Matched};
+use countersign_types::wire::usual::Usual;
 
 use super::copy::Replica;
 use super::rest::Rest;
@@ -30,17 +31,17 @@ impl Replica {
     #[inline]
     pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
         match *body {
-            Usual::Raft(UsualRaft::Append(ref slice))
+            Usual::Append(ref slice)
                 if !self.books.is_awaited && self.state.raft.is_word_of_sync(sender, slice) =>
             {
                 self.state.raft.append(sender, slice, |_, _| Verdict::Refuse, turn.env, &mut turn.out.raft);
             }
-            Usual::Raft(UsualRaft::Append(ref slice)) => self.append(sender, slice, turn),
-            Usual::Raft(UsualRaft::Early(ref slice)) => self.append_early(sender, slice, turn),
-            Usual::Raft(UsualRaft::Appended(appended)) => {
+            Usual::Append(ref slice) => self.append(sender, slice, turn),
+            Usual::Early(ref slice) => self.append_early(sender, slice, turn),
+            Usual::Appended(appended) => {
                 self.state.raft.appended(sender, appended, turn.env, &mut turn.out.raft)
             }
-            Usual::Raft(UsualRaft::Promise(promise)) => {
+            Usual::Promise(promise) => {
                 self.state.raft.promised(sender, promise, turn.env, &mut turn.out.raft)
             }
             Usual::Matched(ref matched) => self.handle_matched(sender, matched, turn),

@@ -5,7 +5,8 @@ use countersign_types::disk::Store;
 use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
 use countersign_types::wire::image::Listing;
-use countersign_types::wire::replica::{Note, Usual, UsualRaft};
+use countersign_types::wire::replica::Note;
+use countersign_types::wire::usual::Usual;
 use countersign_types::{CopyId, Peer, RangeId};
 
 use crate::action::Actions;
@@ -127,13 +128,13 @@ impl Outputs for Turn<'_> {
 
     #[inline]
     fn early(&mut self, to: Seat, term: Term, slice: SliceView) {
-        let ((range, from), body) = (self.owner, Usual::Raft(UsualRaft::Early(slice)));
-        self.outgoing.note(to.node, &Note { range, from, to: to.copy, term, body });
+        let ((range, from), body) = (self.owner, Usual::Early(slice));
+        self.outgoing.usual(to.node, &Note { range, from, to: to.copy, term, body });
     }
 
     #[inline]
     fn append(&mut self, to: Seat, term: Term, slice: SliceView) {
-        let ((range, from), body) = (self.owner, Usual::Raft(UsualRaft::Append(slice)));
-        self.outgoing.note(to.node, &Note { range, from, to: to.copy, term, body });
+        let ((range, from), body) = (self.owner, Usual::Append(slice));
+        self.outgoing.usual(to.node, &Note { range, from, to: to.copy, term, body });
     }
 }

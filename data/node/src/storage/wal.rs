@@ -9,7 +9,6 @@ use countersign_types::codec::DecodeError;
 use countersign_types::disk::{DiskError, Lsn, Progress, RunPage, Wal};
 use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
-use serde::Serialize;
 
 use super::record::{LogRecord, Record};
 use crate::limits::*;
@@ -91,7 +90,7 @@ impl SharedWal {
 
     /// Keeps a note until all that has been appended is durable.
     #[inline]
-    pub fn hold(&mut self, to: ProcessId, note: &Note<impl Serialize>) {
+    pub fn hold(&mut self, to: ProcessId, note: &Note) {
         let before = self.promised.len();
         codec::encode_into(note, &mut self.promised);
         self.promises.push_back((self.end(), Promise::Note(to, self.promised.len() - before)));
