@@ -323,6 +323,11 @@ pub trait Store: Rows {
 
     fn pressure(&self) -> Pressure;
 
+    /// Whether that is [`Pressure::Stalled`], which every write asks several times.
+    fn is_stalled(&self) -> bool {
+        self.pressure() == Pressure::Stalled
+    }
+
     /// The memory that the rows of [`Space::Locks`] take, if it keeps them all there.
     fn lock_bytes(&self) -> usize {
         0

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use countersign_chain::ChainClient;
 use countersign_raft::{Environment, Timer, Trust};
-use countersign_types::disk::{Lsn, Pressure, Queue, Store};
+use countersign_types::disk::{Lsn, Queue, Store};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::health::Isolation;
@@ -210,7 +210,7 @@ impl Env {
     }
 
     pub fn is_swamped(&self, store: &dyn Store) -> bool {
-        self.local.unsynced_bytes > self.options.unsynced_bytes() || store.pressure() == Pressure::Stalled
+        self.local.unsynced_bytes > self.options.unsynced_bytes() || store.is_stalled()
     }
 
     /// Whether a range that this node leads, and that holds `own` bytes, may take `more`.

@@ -248,6 +248,10 @@ impl Store for WithLocks {
         self.store.checkpointed()
     }
 
+    fn is_stalled(&self) -> bool {
+        self.store.is_stalled()
+    }
+
     fn pressure(&self) -> Pressure {
         self.store.pressure()
     }

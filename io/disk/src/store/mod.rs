@@ -226,6 +226,13 @@ impl DirStore {
             || self.written_at.is_some_and(|at| threads::since(at) >= WRITTEN_WAITS)
     }
 
+    /// Whether the buffer has this many shares of the memory, or this part of the disk's room.
+    fn has_unsaved(&self, shares: usize, part: u64) -> bool {
+        let (bytes, share_bytes) =
+            (self.buffer.unsaved_bytes(), self.share_bytes.min(BUFFER_MAX_BYTES / BUFFER_SHARE));
+        bytes >= shares * share_bytes || bytes as u64 >= self.shared.reserve.room_bytes() / part
+    }
+
     /// A small store has few indexes and filters, and rows get the room that those leave.
     fn room_for_rows(&self) -> usize {
         ((ROW_CACHE_SHARE + BLOCK_CACHE_SHARE) * self.share_bytes)
@@ -609,14 +616,15 @@ impl Store for DirStore {
         }
     }
 
+    fn is_stalled(&self) -> bool {
+        self.has_unsaved(BUFFER_SHARE, UNSAVED_ROOM_PART) || self.owed.1 == Pressure::Stalled
+    }
+
     fn pressure(&self) -> Pressure {
-        let share_bytes = self.share_bytes.min(BUFFER_MAX_BYTES / BUFFER_SHARE);
-        let (bytes, reserve) = (self.buffer.unsaved_bytes(), &self.shared.reserve);
-        let has = |shares, part| bytes >= shares * share_bytes || bytes as u64 >= reserve.room_bytes() / part;
-        if has(BUFFER_SHARE, UNSAVED_ROOM_PART) {
+        if self.is_stalled() {
             Pressure::Stalled
-        } else if has(CHECKPOINT_SHARE, CHECKPOINT_ROOM_PART)
-            || reserve.is_log_long.load(Ordering::Relaxed)
+        } else if self.has_unsaved(CHECKPOINT_SHARE, CHECKPOINT_ROOM_PART)
+            || self.shared.reserve.is_log_long.load(Ordering::Relaxed)
             || self.has_spilled
             || self.should_hurry()
         {
