@@ -70,8 +70,6 @@ impl Options {
 /// enough that what was fetched for them is still cached when their turn comes.
 pub const PREFETCHED_ITEMS: usize = 32;
 pub const PREFETCHED_KEYS: usize = 2 * PREFETCHED_ITEMS;
-/// This many copies stay in a core's own cache, so only what lies outside them is prefetched.
-pub const CACHED_COPIES: usize = 128;
 /// The entries of one message that stay decoded until they are worked out. Any more are decoded again.
 pub const DECODED_ENTRIES: usize = 1024;
 /// A node keeps this many lists of effects to use again, if they are as short as a usual write makes.

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
-use crate::replica::prefetch::{DEPTHS, OWN_DEPTHS, Use};
+use crate::replica::prefetch::{DEPTHS, Use};
 use crate::storage::record::Tombstone;
 
 /// Its order does not vary between runs. No client chooses its keys.
@@ -47,12 +47,11 @@ impl Replicas {
     /// To be called before each of a series of calls. `coming` describes the call that is this many places further on.
     #[inline]
     pub fn look_ahead(&self, is_first: bool, coming: impl Fn(usize) -> Option<(RangeId, Use)>) {
-        let least_depth = if self.live.len() <= CACHED_COPIES { OWN_DEPTHS } else { 0 };
-        prefetch::rolling(is_first, DEPTHS - least_depth, |places, depth| {
+        prefetch::rolling(is_first, DEPTHS, |places, depth| {
             if let Some((range, what)) = coming(places)
-                && (what != Use::Progress || least_depth + depth < OWN_DEPTHS)
+                && depth < what.depths()
             {
-                self.prefetch_one(range, what, least_depth + depth)
+                self.prefetch_one(range, what, depth)
             }
         });
     }

@@ -5,9 +5,8 @@ use countersign_types::prefetch;
 use super::copy::Replica;
 use crate::work::scheduler::Duty;
 
-/// A copy is fetched in this many steps, of which the first few are for the copy itself.
+/// A copy is fetched in up to this many steps, of which the first two are for the copy itself.
 pub const DEPTHS: usize = 4;
-pub const OWN_DEPTHS: usize = 2;
 
 /// What a copy is about to be called for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +22,11 @@ pub enum Use {
 }
 
 impl Use {
+    #[inline]
+    pub fn depths(self) -> usize {
+        if self == Self::Progress { 2 } else { DEPTHS }
+    }
+
     pub fn of(duty: Duty) -> Self {
         if matches!(duty, Duty::Flush | Duty::Review) { Self::Progress } else { Self::Commit }
     }
@@ -35,7 +39,7 @@ impl Replica {
         self.leader.as_deref().into_iter().for_each(prefetch::value);
     }
 
-    /// Each `depth` below [`DEPTHS`] reads what the one before it has asked for.
+    /// Each `depth` below [`Use::depths`] reads what the one before it has asked for.
     #[inline(always)]
     pub fn prefetch(&self, what: Use, depth: usize) {
         let (copy, leader) = (&self.state, || self.leader.as_deref());
@@ -44,13 +48,12 @@ impl Replica {
                 prefetch::value(&copy.raft);
                 prefetch::value(&self.books);
             }
-            (1, Use::Progress) => {
+            (_, Use::Progress) => {
                 copy.raft.prefetch();
                 prefetch::value(&self.checker);
                 prefetch::value(&copy.ahead.through);
                 prefetch::value(&self.books);
             }
-            (_, Use::Progress) => {}
             (1, _) => prefetch::value(self),
             _ => {
                 let is_deep = depth > 2;
