@@ -34,6 +34,11 @@ impl Line {
         self.is_waiting() && self.wait_ms > RESEND_MS
     }
 
+    /// Whether it has been repeated for seconds.
+    pub fn is_lost(&self) -> bool {
+        self.is_waiting() && self.wait_ms == MAX_RESEND_MS
+    }
+
     pub fn is_overdue(&self, now_ms: Millis) -> bool {
         self.is_waiting() && self.asked_ms.is_some_and(|at| now_ms - at >= self.wait_ms)
     }

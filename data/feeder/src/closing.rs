@@ -45,6 +45,8 @@ pub struct Closing {
     last: Option<Arc<Cut>>,
     cut: Cut,
     charter: u32,
+    /// The highest beat among the stamps that majorities have applied.
+    pub highest: Beat,
     begun_ms: Millis,
     /// It has stopped waiting for nodes that have not answered.
     has_listened: bool,
@@ -97,6 +99,7 @@ impl Closing {
         Self {
             cut: Cut { beat, closed_ms: now.unix_ms, frontier, majority: usize::MAX, ..Cut::default() },
             charter,
+            highest: 0,
             pulse,
             last,
             begun_ms: now.steady_ms,
@@ -163,7 +166,7 @@ impl Closing {
         if !self.has_listened || !std::mem::take(&mut self.has_news) {
             return None;
         }
-        let Self { open, witnesses, cut, last, .. } = self;
+        let Self { open, witnesses, cut, last, highest, .. } = self;
         let end = Stamp::end_of(cut.beat);
         // A liar can log a doubt at will. An honest copy has one only on operators' word.
         let counts = |it: &&Overruling| {
@@ -182,6 +185,7 @@ impl Closing {
                 if overruled.iter().filter(counts).any(is_new) {
                     cut.overruled.push(span.clone());
                 }
+                *highest = applied.beat.max(*highest);
                 advance(cut, &span, applied.min(end));
             }
             false
@@ -191,7 +195,9 @@ impl Closing {
         }
         let unheard = witnesses.iter().filter(|(_, it)| !it.is_heard);
         let heard_at = |node| last.as_ref().map_or(0, |last| last.filed_through(node));
-        cut.unheard = unheard.map(|(&node, _)| (node, heard_at(node))).collect();
+        cut.unheard = unheard
+            .map(|(&node, _)| (node, heard_at(node).max(cut.beat.saturating_sub(UNHEARD_BEATS))))
+            .collect();
         Some(Cut { fixed_ms: now.unix_ms, ..std::mem::take(cut) })
     }
 

@@ -6,7 +6,7 @@ use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::feed::Stamp;
 use countersign_types::wire::feed::Stretch;
-use countersign_types::{ProcessId, Span};
+use countersign_types::{Height, ProcessId, Span};
 use smallvec::SmallVec;
 
 use crate::asking::{self, Nodes};
@@ -28,6 +28,9 @@ pub struct Coverage {
     pub panels: BTreeSet<Nodes>,
     /// The keys that have a cell with fewer.
     pub lacking: Vec<Span>,
+    /// The nodes that are no witnesses of some cell in their own ranges, by the map of this height.
+    pub behind: BTreeSet<ProcessId>,
+    pub height: Height,
 }
 
 impl Coverage {
@@ -47,7 +50,7 @@ impl Coverage {
                 );
             }
         }
-        let mut coverage = Self { majority, ..Self::default() };
+        let mut coverage = Self { majority, height: map.height(), ..Self::default() };
         for (wanted, offers) in wanted.iter().zip(offers) {
             for span in asking::divide(&wanted.span, offers.iter().map(|(_, it)| &it.span)) {
                 let here = offers.iter().copied().filter(|(_, it)| it.span.contains(&span.start));
@@ -83,6 +86,7 @@ impl Coverage {
         let cells = SmallVec::<[_; 1]>::from_iter(ends.into_iter().map(cell));
         self.panels.extend(cells.iter().map(|(_, nodes)| nodes.clone()).filter(|it| it.len() >= majority));
         self.lacking.extend(cells.iter().any(|(_, it)| it.len() < majority).then(|| span.clone()));
+        self.behind.extend(members.iter().filter(|node| cells.iter().any(|(_, it)| !it.contains(node))));
         self.parts.push(Part { span, after, cells });
     }
 

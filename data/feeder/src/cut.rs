@@ -19,7 +19,7 @@ pub struct Cut {
     pub(crate) frontier: BySpan<Stamp>,
     /// A majority of the range with the fewest voters. Ranges take a while to follow a change of the charter's `copies`.
     pub(crate) majority: usize,
-    /// The nodes that were not heard, each with the last beat at which it was.
+    /// The nodes that were not heard, each with its [`Self::filed_through`].
     pub(crate) unheard: BTreeMap<ProcessId, Beat>,
     /// Those that the ranges remember. Each has had its gap.
     pub(crate) overrulings: BTreeSet<Overruling>,

@@ -40,6 +40,9 @@ struct Source {
     asked: (Place, bool),
     stream: Option<Stream>,
     is_down: bool,
+    /// When it may next be asked for a first page, and how often it has been. Each one has the coverage worked out again.
+    renews_at_ms: Millis,
+    renewals: u32,
 }
 
 struct Stream {
@@ -137,7 +140,14 @@ impl Gathering {
     pub fn review(&mut self, map: &Map, now_ms: Millis, records: &mut Vec<Record>) -> bool {
         let count = self.sources.len();
         self.sources.retain(|&node, _| map.charter().role(node).is_some());
-        self.coverage.take_if(|_| self.sources.len() != count);
+        let is_moved = |it: &Coverage| !self.troubled.is_empty() && it.height != map.height();
+        self.coverage.take_if(|it| self.sources.len() != count || is_moved(it));
+        for (&node, source) in
+            self.sources.iter_mut().filter(|(_, it)| it.line.is_lost() && it.stream.is_some())
+        {
+            (source.stream, self.coverage) = (None, None);
+            retract(&mut self.undecided, node);
+        }
         if self.wanted.is_empty() || self.awaits_first_pages(now_ms) {
             return self.wanted.is_empty();
         }
@@ -240,23 +250,30 @@ impl Gathering {
             .map(|(&node, _)| node)
     }
 
-    /// Asks for the next pages. While some keys are troubled it has nodes begin again, since they may have caught up.
+    /// Asks for the next pages. A node that was behind begins again, since it may have caught up.
     pub fn ask(&mut self, share: Share, map: &Map, nonces: &mut u64, now_ms: Millis, out: &mut Outbox) {
         let nodes = || map.charter().with_role(Role::Node);
         let page_bytes = (PAGES_BYTES / nodes().count().max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1) as u32;
         for node in nodes() {
             let source = self.sources.entry(node).or_default();
-            let has_rested = source.line.has_rested(again_ms(now_ms - self.advanced_ms), now_ms);
+            let is_behind = self.coverage.as_ref().is_some_and(|it| it.behind.contains(&node));
+            let may_renew = |after_ms| now_ms >= source.renews_at_ms + after_ms;
             source.asked = match source.stream.as_ref().map(|it| &it.reach) {
                 _ if source.line.is_overdue(now_ms) => source.asked.clone(),
                 _ if source.line.is_waiting() => continue,
-                Some(reach @ Reach::Through(last)) if *reach <= self.needed && self.troubled.is_empty() => {
+                None if may_renew(0) => (self.decided.clone(), true),
+                _ if is_behind && may_renew(if self.troubled.is_empty() { RENEW_MS } else { 0 }) => {
+                    (self.decided.clone(), true)
+                }
+                Some(reach @ Reach::Through(last)) if *reach <= self.needed => {
                     (last.max(&self.decided).clone(), false)
                 }
-                Some(_) if self.troubled.is_empty() => continue,
-                _ if has_rested => (self.decided.clone(), true),
                 _ => continue,
             };
+            if source.asked.1 {
+                source.renews_at_ms = now_ms + MAX_AGAIN_MS.min(AGAIN_MS << source.renewals.min(8));
+                source.renewals += 1;
+            }
             let (nonce, (after, wants_stretches)) = (source.line.ask(nonces, now_ms), source.asked.clone());
             let (filed_after, through) = (self.last.filed_through(node), self.cut.beat);
             let ask = AskRows { nonce, share, filed_after, after, through, page_bytes, wants_stretches };

@@ -46,3 +46,8 @@ pub const STALL_MS: Millis = 2_000;
 pub const MAX_LAYERS: usize = 16;
 /// A beat lists about this many gaps at most. The last one then grows to cover the rest.
 pub const MAX_GAPS: usize = 64;
+/// A node that is never heard in time must still drop its records some day. Its peers tell it of each beat, so what it filed this
+/// many beats ago lies within the cut.
+pub const UNHEARD_BEATS: u64 = 8;
+/// During a long beat, a copy that was behind is asked this often whether it has caught up. One of the others may fail.
+pub const RENEW_MS: Millis = 1_000;

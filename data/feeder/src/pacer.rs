@@ -101,6 +101,12 @@ impl Pacer {
         // An amendment may revoke a node whose word has counted.
         self.closing.take_if(|it| it.charter() != router.log().map().charter().number);
         let mut cut = self.closing.as_mut()?.review(router.log().map(), now)?;
+        // After an epoch, ranges may have the stamps of a feed whose pulses no node keeps.
+        let stamped = self.closing.take()?.highest;
+        if stamped > self.highest {
+            (self.highest, self.next_at_ms) = (stamped, 0);
+            return None;
+        }
         if std::mem::take(&mut self.is_outrun) {
             cut.closed_ms = self.newest.as_ref().map_or(0, |it| it.closed_ms);
         }

@@ -78,6 +78,7 @@ impl State {
             match outcome {
                 Outcome::Nothing | Outcome::Watch(_) => {}
                 Outcome::Write(written, fed) => {
+                    changes::note_plain_set(&written, &fed, store, env);
                     changes::note(fed, summary, store, env);
                     if let applied @ Some(_) = self.apply_write(written, store, env, out) {
                         return applied;

@@ -5,10 +5,10 @@
 //! gets rows that never come this way: see [`inherit`](super::inherit).
 
 use countersign_kv as kv;
-use countersign_types::command::Effect;
+use countersign_types::command::{Effect, Reply, Value};
 use countersign_types::disk::{Space, Store};
-use countersign_types::wire::replica::Summary;
-use countersign_types::{Millis, Span};
+use countersign_types::wire::replica::{Summary, Written};
+use countersign_types::{Millis, Span, keys};
 
 use super::stamps::Fed;
 use crate::env::Env;
@@ -50,5 +50,23 @@ pub fn note(Fed { stamp, records }: Fed, summary: &mut Summary, store: &mut dyn 
             it.tape.bytes(),
             store,
         );
+    }
+}
+
+/// The commonest write goes straight into the feed's memory. No other has this reply and effect, and no records of its own.
+#[inline]
+pub fn note_plain_set(written: &Written, fed: &Fed, store: &mut dyn Store, env: &Env) {
+    if env.keeps_records()
+        && fed.records.is_none()
+        && let Some((_, Reply::One(Value::Ok))) = written.client
+        && let [effect @ Effect { space: Space::Data, key, .. }] = &written.effects[..]
+    {
+        let mut records = env.local.records.borrow_mut();
+        let mut tape = std::mem::take(&mut records.spare);
+        tape.rewind(0);
+        kv::taping::effect(effect, &mut tape);
+        tape.end_record();
+        records.file(env.local.beats.open(), (fed.stamp, keys::group(key)), tape.bytes(), store);
+        records.spare = tape;
     }
 }

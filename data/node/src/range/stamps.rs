@@ -4,7 +4,7 @@
 
 use countersign_kv::snapshot::List;
 use countersign_kv::taping;
-use countersign_types::command::{Command, Effect, Route};
+use countersign_types::command::{Command, Effect, Op, Route};
 use countersign_types::feed::{Change, Stamp, Tape};
 use countersign_types::{Bytes, Span, keys};
 
@@ -15,6 +15,7 @@ use crate::env::Env;
 pub struct Fed {
     /// The default leaves the range's as it is.
     pub stamp: Stamp,
+    /// A plain `SET` has none here, since its effect is its record.
     pub records: Option<Box<Taped>>,
 }
 
@@ -26,8 +27,11 @@ pub struct Taped {
 /// Where a write that is about to be worked out notes its changes, if the node keeps records.
 #[inline]
 pub fn blank(command: &Command, env: &Env) -> Option<Box<Taped>> {
-    let has_none = || matches!(command, Command::Across(step) if step.decisions().is_empty());
-    if !env.keeps_records() || !command.changes_data() || has_none() {
+    let has_none = || match command {
+        Command::Across(step) => step.decisions().is_empty(),
+        other => matches!(other, Command::One(Op::Set { .. })) || !other.changes_data(),
+    };
+    if !env.keeps_records() || has_none() {
         return None;
     }
     let Route::At(key) = command.route() else { return None };
@@ -35,7 +39,7 @@ pub fn blank(command: &Command, env: &Env) -> Option<Box<Taped>> {
     Some(Taped { home: keys::group(key).into(), tape }.into())
 }
 
-/// Ends that, once the write has had these effects. A plain `SET` and a restore's steps have noted nothing themselves.
+/// Ends that, once the write has had these effects. A restore's steps have noted nothing themselves.
 #[inline]
 pub fn filled(records: Option<Box<Taped>>, effects: &[Effect]) -> Option<Box<Taped>> {
     let mut records = records.filter(|_| !effects.is_empty())?;

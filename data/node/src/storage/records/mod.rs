@@ -8,7 +8,7 @@ mod rows;
 use std::collections::BTreeMap;
 
 use countersign_types::disk::{DiskError, Space, Store};
-use countersign_types::feed::{Beat, BySpan, Pulse, Stamp};
+use countersign_types::feed::{Beat, BySpan, Pulse, Stamp, Tape};
 use countersign_types::wire::Packed;
 use countersign_types::wire::feed::{AskRows, Place, Row, Stretch};
 use countersign_types::wire::write::InPlace;
@@ -41,6 +41,8 @@ pub struct Records {
     /// All that was filed through this beat is gone.
     released: Beat,
     most_memory_bytes: usize,
+    /// Room to write a record in.
+    pub spare: Tape,
 }
 
 fn all_keys() -> Span {
@@ -56,7 +58,7 @@ impl Records {
     ) -> Result<(Self, Option<Pulse>), DiskError> {
         let saved = store.get(Space::Kept, LEDGER_KEY)?.and_then(|row| codec::decode(&row).ok());
         let (ledger, released, pulse) = saved.unwrap_or_default();
-        let mut records = Self { ledger, released, most_memory_bytes };
+        let mut records = Self { ledger, released, most_memory_bytes, spare: Tape::default() };
         if damage.iter().any(|(space, span)| *space == Space::Kept && span.overlaps(&all_keys())) {
             records.stop(store);
         }

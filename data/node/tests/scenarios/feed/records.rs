@@ -1,9 +1,9 @@
 //! What the records say, and that they outlast whatever happens to their ranges.
 
-use countersign_types::Span;
 use countersign_types::command::{Command, Item, Op, Step, StepKind, Write};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::{Manage, Owner};
+use countersign_types::{Message, Span};
 
 use super::*;
 use crate::cluster::{DELETE_AFTER_MS, bytes};
@@ -124,6 +124,40 @@ fn a_beat_of_many_pages_comes_in_order_though_a_node_restarts_in_the_middle() {
     fed.twist = Box::new(move |sent| Some(sent).filter(|it| !it.touches(silent)));
     fed.restart(restarted);
     assert_eq!(fed.whole(), Vec::from_iter(keys.iter().map(|key| format!("{key}={}", "v".repeat(16)))));
+}
+
+#[test]
+fn a_copy_that_was_behind_takes_over_from_one_that_dies_in_the_middle_of_a_long_beat() {
+    let mut fed = Fed::new(3, 1);
+    let [leader, dying, behind] = fed.voters();
+    fed.log_bytes = 64 << 20;
+    fed.restart(leader);
+    fed.restart(dying);
+    fed.settle();
+    fed.paused.insert(behind);
+    (0..60).for_each(|_| fed.set("k", &"v".repeat(256 << 10)));
+    fed.paused.clear();
+    fed.lose(move |sent| sent.to == behind && matches!(sent.message, Message::Replica(_)));
+    while fed.gathered.is_empty() {
+        fed.feed_for(TICK_MS);
+    }
+    fed.lose(|_| false);
+    fed.twist = Box::new(move |sent| Some(sent).filter(|it| !it.touches(dying)));
+    assert_eq!(fed.whole().len(), 60);
+}
+
+#[test]
+fn a_node_whose_answers_always_come_too_late_still_drops_what_is_archived() {
+    let mut fed = Fed::new(3, 1);
+    let [_, late, _] = fed.voters();
+    fed.twist = Box::new(move |sent| Some(sent).filter(|it| it.from.id != late));
+    fed.write("k");
+    fed.feed_for(5_000);
+    fed.write("later");
+    fed.feed_for(5_000);
+    fed.run(1_000);
+    keeping(&mut fed);
+    assert!(!fed.disk(late).contents(Space::Kept).values().any(|row| row.ends_with(b"\x01k\x01k\0")));
 }
 
 #[test]
