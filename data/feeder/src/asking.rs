@@ -2,7 +2,7 @@
 
 use countersign_rules::Map;
 use countersign_types::order::Task;
-use countersign_types::{Bytes, Millis, ProcessId, RangeId, Span};
+use countersign_types::{Millis, ProcessId, RangeId};
 use smallvec::SmallVec;
 
 use crate::limits::{MAX_RESEND_MS, RESEND_MS};
@@ -63,24 +63,6 @@ pub fn members(map: &Map, range: RangeId) -> Nodes {
     let mut members = Nodes::from_iter(map.voters(range).iter().map(|seat| seat.node));
     members.extend(arriving.map(|seat| seat.node).filter(|node| !members.contains(node)));
     members
-}
-
-/// Divides `span` at the bounds of the others.
-pub fn divide<'a>(span: &Span, others: impl Iterator<Item = &'a Span>) -> SmallVec<[Span; 1]> {
-    let bounds = others.filter(|it| *it != span).flat_map(|it| [Some(&it.start), it.end.as_ref()]).flatten();
-    let mut inner: Vec<&Bytes> = bounds.filter(|key| **key != span.start && span.contains(key)).collect();
-    inner.sort_unstable();
-    inner.dedup();
-    let starts = [&span.start].into_iter().chain(inner.iter().copied());
-    let ends = inner.iter().copied().map(Some).chain([span.end.as_ref()]);
-    starts.zip(ends).map(|(start, end)| Span { start: start.clone(), end: end.cloned() }).collect()
-}
-
-/// Where the items that overlap `span` lie, among some whose spans ascend and do not overlap each other.
-pub fn overlapping<T>(items: &[T], span_of: impl Fn(&T) -> &Span, span: &Span) -> std::ops::Range<usize> {
-    let first = items.partition_point(|it| !span_of(it).ends_after(&span.start));
-    let count = items[first..].iter().take_while(|it| span.ends_after(&span_of(it).start)).count();
-    first..first + if span.is_empty() { 0 } else { count }
 }
 
 /// The highest value that so many of these reach. No liar can raise it alone.

@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 use crate::asking::{self, Line, Nodes};
 use crate::cut::Cut;
 use crate::limits::*;
+use crate::sweep::{self, Lists};
 
 /// Keys of one range of the map, for which the cut is not fixed yet.
 struct Open {
@@ -28,7 +29,8 @@ struct Open {
     members: Nodes,
     /// For each voter, the least that it has called due in that shape.
     dues: SmallVec<[Option<Stamp>; 3]>,
-    words: Vec<(ProcessId, Standing)>,
+    /// The first key of each part into which its nodes divide it.
+    parts: Vec<Bytes>,
     nudged_ms: Option<Millis>,
 }
 
@@ -38,6 +40,8 @@ struct Witness {
     /// It answered while the feeder still waited for all.
     is_heard: bool,
     is_down: bool,
+    /// Its latest answer.
+    copies: Packed<Standing>,
 }
 
 pub struct Closing {
@@ -53,25 +57,45 @@ pub struct Closing {
     listened_ms: Millis,
     has_news: bool,
     witnesses: BTreeMap<ProcessId, Witness>,
-    /// In the order of their keys, by the map of this height.
+    /// In the order of their keys, by the map of this height. Until there is one, all ranges are open.
     open: Vec<Open>,
-    height: Height,
+    height: Option<Height>,
 }
 
 fn open_ranges(span: &Span, map: &Map) -> impl Iterator<Item = Open> {
-    map.overlapping(span).filter_map(|range| {
-        Some(Open {
-            span: map.span(range)?.intersection(span),
-            shape: (range, map.version(range)?),
-            members: asking::members(map, range),
-            dues: map.voters(range).iter().map(|_| None).collect(),
-            words: Vec::new(),
-            nudged_ms: None,
-        })
+    sweep::ranges(span, map).map(|(range, span)| Open {
+        span,
+        shape: (range, map.version(range).unwrap_or_default()),
+        members: asking::members(map, range),
+        dues: map.voters(range).iter().map(|_| None).collect(),
+        parts: Vec::new(),
+        nudged_ms: None,
+    })
+}
+
+/// What a majority says of the keys from `key` on: which history they have, and how far that is applied.
+fn agreed<'a>(
+    words: &[(ProcessId, &'a Standing)],
+    key: &[u8],
+    majority: usize,
+) -> Option<(&'a [Overruling], Stamp)> {
+    let mut words = SmallVec::<[_; 6]>::from_iter(words.iter().filter(|(_, it)| it.span.contains(key)));
+    words.dedup_by_key(|(node, _)| *node);
+    words.iter().find_map(|(_, one)| {
+        let alike = words.iter().filter(|(_, it)| it.overruled == one.overruled);
+        Some((&one.overruled[..], asking::reached_by(majority, alike.map(|(_, it)| it.applied))?))
     })
 }
 
 impl Open {
+    fn note_dues(&mut self, words: &[(ProcessId, &Standing)]) {
+        for (node, least) in self.members.iter().zip(&mut self.dues) {
+            let dues = words.iter().filter(|(from, _)| from == node).filter_map(|(_, it)| it.due);
+            *least =
+                dues.filter(|it| (it.range, it.version) == self.shape).map(|it| it.stamp).chain(*least).min();
+        }
+    }
+
     /// How far the cut must reach, if every voter that was heard can tell, and those are a majority.
     fn due(&self, witnesses: &BTreeMap<ProcessId, Witness>) -> Option<Stamp> {
         let is_heard = |node| witnesses.get(node).is_some_and(|it| it.is_heard);
@@ -80,24 +104,14 @@ impl Open {
         let told = self.dues.iter().flatten().copied();
         told.clone().max().filter(|_| can_tell && told.count() > self.dues.len() / 2)
     }
-
-    /// What a majority says of the keys from `key` on: which history they have, and how far that is applied.
-    fn agreed(&self, key: &[u8], majority: usize) -> Option<(&[Overruling], Stamp)> {
-        let words = || self.words.iter().map(|(_, it)| it).filter(|it| it.span.contains(key));
-        words().find_map(|one| {
-            let alike = words().filter(|it| it.overruled == one.overruled);
-            Some((&one.overruled[..], asking::reached_by(majority, alike.map(|it| it.applied))?))
-        })
-    }
 }
 
 impl Closing {
     /// Closes the beat before the pulse's.
     pub fn new(pulse: Pulse, last: Option<Arc<Cut>>, map: &Map, now: Now) -> Self {
         let (beat, charter) = (pulse.value.beat - 1, map.charter().number);
-        let frontier = last.as_ref().map(|it| it.frontier.clone()).unwrap_or_default();
         Self {
-            cut: Cut { beat, closed_ms: now.unix_ms, frontier, majority: usize::MAX, ..Cut::default() },
+            cut: Cut { beat, closed_ms: now.unix_ms, majority: usize::MAX, ..Cut::default() },
             charter,
             highest: 0,
             pulse,
@@ -109,8 +123,8 @@ impl Closing {
             witnesses: BTreeMap::from_iter(
                 map.charter().with_role(Role::Node).map(|it| (it, <_>::default())),
             ),
-            open: open_ranges(&Span::default(), map).collect(),
-            height: map.height(),
+            open: Vec::new(),
+            height: None,
         }
     }
 
@@ -126,34 +140,14 @@ impl Closing {
         self.witnesses.entry(node).and_modify(|it| it.is_down = true);
     }
 
-    pub fn handle(&mut self, node: ProcessId, nonce: u64, copies: &Packed<Standing>) {
+    pub fn handle(&mut self, node: ProcessId, nonce: u64, copies: Packed<Standing>) {
         let Some(witness) = self.witnesses.get_mut(&node) else { return };
         if !witness.line.take_answer(nonce) {
             return;
         }
         witness.is_heard |= !self.has_listened;
         self.has_news = true;
-        // A node's copies ascend. One that named all keys many times over would take the feeder hours.
-        let mut end = Some(Bytes::new());
-        for copy in copies.iter() {
-            if copy.span.is_empty()
-                || std::mem::replace(&mut end, copy.span.end.clone()).is_none_or(|it| it > copy.span.start)
-            {
-                continue;
-            }
-            let overlapping = asking::overlapping(&self.open, |it| &it.span, &copy.span);
-            for open in &mut self.open[overlapping] {
-                let Some(seat) = open.members.iter().position(|it| *it == node) else { continue };
-                let due = copy.due.filter(|it| (it.range, it.version) == open.shape);
-                if let Some((due, least)) = due.zip(open.dues.get_mut(seat)) {
-                    *least = Some(least.map_or(due.stamp, |it| it.min(due.stamp)));
-                }
-                open.words.retain(|(from, it)| *from != node || !it.span.overlaps(&copy.span));
-                if open.words.iter().filter(|(from, _)| *from == node).count() < MAX_WORDS {
-                    open.words.push((node, copy.clone()));
-                }
-            }
-        }
+        witness.copies = copies;
     }
 
     /// Fixes what the answers allow, and returns the cut once that is all.
@@ -166,30 +160,37 @@ impl Closing {
         if !self.has_listened || !std::mem::take(&mut self.has_news) {
             return None;
         }
-        let Self { open, witnesses, cut, last, highest, .. } = self;
+        let Self { open, witnesses, cut, last, highest, height, .. } = self;
         let end = Stamp::end_of(cut.beat);
         // A liar can log a doubt at will. An honest copy has one only on operators' word.
         let counts = |it: &&Overruling| {
             matches!(it, Overruling::Rebuild(_)) || !map.charter().vouched_starts.is_empty()
         };
         let is_new = |it: &Overruling| last.as_ref().is_some_and(|last| !last.overrulings.contains(it));
-        open.retain(|open| {
-            let majority = open.dues.len() / 2 + 1;
-            cut.majority = cut.majority.min(majority);
-            let due = open.due(witnesses).map_or(end, |due| due.min(end));
-            let parts = asking::divide(&open.span, open.words.iter().map(|(_, it)| &it.span));
-            let agreed = parts.iter().map(|it| open.agreed(&it.start, majority).filter(|it| it.1 >= due));
-            let Some(agreed) = agreed.collect::<Option<SmallVec<[_; 1]>>>() else { return true };
+        let mut lists = Lists::new(witnesses.iter().map(|(&node, it)| (node, &it.copies)));
+        let (all, is_first) = (Span::default(), height.is_none());
+        height.get_or_insert(map.height());
+        for mut range in open_ranges(&all, map).take_while(|_| is_first).chain(std::mem::take(open)) {
+            let (words, majority) = (lists.at(&range.span, &range.members), range.dues.len() / 2 + 1);
+            range.note_dues(&words);
+            let (due, parts) =
+                (range.due(witnesses).map_or(end, |due| due.min(end)), sweep::divide(&range.span, &words));
+            let agreed = parts.iter().map(|it| agreed(&words, &it.start, majority).filter(|it| it.1 >= due));
+            let Some(agreed) = agreed.collect::<Option<SmallVec<[_; 1]>>>() else {
+                // No node answers while the feed is off, or if this key is no feeder's.
+                range.parts = parts.into_iter().map(|it| it.start).filter(|_| !words.is_empty()).collect();
+                open.push(range);
+                continue;
+            };
             for (span, (overruled, applied)) in parts.into_iter().zip(agreed) {
                 cut.overrulings.extend(overruled.iter().filter(counts));
                 if overruled.iter().filter(counts).any(is_new) {
                     cut.overruled.push(span.clone());
                 }
-                *highest = applied.beat.max(*highest);
-                advance(cut, &span, applied.min(end));
+                (*highest, cut.majority) = (applied.beat.max(*highest), cut.majority.min(majority));
+                cut.frontier.push((span.start, applied.min(end)));
             }
-            false
-        });
+        }
         if !open.is_empty() {
             return None;
         }
@@ -198,12 +199,13 @@ impl Closing {
         cut.unheard = unheard
             .map(|(&node, _)| (node, heard_at(node).max(cut.beat.saturating_sub(UNHEARD_BEATS))))
             .collect();
+        cut.follow(last.as_deref().unwrap_or(&Cut::default()));
         Some(Cut { fixed_ms: now.unix_ms, ..std::mem::take(cut) })
     }
 
     /// Lets a range that has moved or split since the beat began be judged by its present voters.
     pub fn follow_map(&mut self, map: &Map) {
-        if !self.has_listened || std::mem::replace(&mut self.height, map.height()) == map.height() {
+        if self.height.as_mut().is_none_or(|it| std::mem::replace(it, map.height()) == map.height()) {
             return;
         }
         for open in std::mem::take(&mut self.open) {
@@ -251,17 +253,14 @@ impl Closing {
     /// The keys whose ranges must be asked through their logs, apart from those that are `under_way`.
     pub fn nudges(&mut self, under_way: &BTreeSet<&Bytes>, now_ms: Millis) -> Vec<Bytes> {
         let (age_ms, mut keys) = (now_ms - self.listened_ms, Vec::new());
-        // No node answers while the feed is off, or if this key is no feeder's.
-        let answered = self.open.iter_mut().filter(|it| !it.words.is_empty());
-        for open in answered.take_while(|_| self.has_listened) {
+        for open in &mut self.open {
             let is_due = match open.nudged_ms {
                 Some(at_ms) => now_ms - at_ms >= RESEND_MS,
                 None => age_ms >= NUDGE_AFTER_MS,
             };
             if is_due && under_way.len() + keys.len() < MAX_NUDGES {
                 open.nudged_ms = Some(now_ms);
-                let parts = asking::divide(&open.span, open.words.iter().map(|(_, it)| &it.span));
-                keys.extend(parts.into_iter().map(|it| it.start).filter(|key| !under_way.contains(key)));
+                keys.extend(open.parts.iter().filter(|key| !under_way.contains(key)).cloned());
             }
         }
         keys
@@ -271,15 +270,5 @@ impl Closing {
         let first = self.open.first().filter(|_| now_ms - self.begun_ms >= STALL_MS)?;
         let (count, key) = (self.open.len(), first.span.start.escape_ascii());
         Some(format!("{count} of the ranges have no majority that answers, among them the one at \"{key}\""))
-    }
-}
-
-/// Only a history that operators have overruled can go back.
-fn advance(cut: &mut Cut, span: &Span, stamp: Stamp) {
-    let may_go_back = |part: &Span| cut.overruled.iter().any(|it| it.overlaps(part));
-    let parts =
-        cut.frontier.parts(span).filter(|(part, old)| *old < stamp || (*old > stamp && may_go_back(part)));
-    for (part, _) in SmallVec::<[_; 1]>::from_iter(parts) {
-        cut.frontier.set(&part, stamp);
     }
 }

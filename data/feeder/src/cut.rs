@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_types::feed::{Beat, BySpan, Overruling, Stamp};
+use countersign_types::feed::{Beat, Overruling, Stamp};
 use countersign_types::wire::feed::Stretch;
-use countersign_types::{Millis, ProcessId, Span};
+use countersign_types::{Bytes, Millis, ProcessId, Span};
 use serde::{Deserialize, Serialize};
 
 /// Two cuts fix the records between them, so any feeder can gather a beat, again and alike. Archives store this encoding.
@@ -15,8 +15,8 @@ pub struct Cut {
     pub closed_ms: Millis,
     /// And every write within it was sent before this.
     pub fixed_ms: Millis,
-    /// For each home, the last stamp within the cut.
-    pub(crate) frontier: BySpan<Stamp>,
+    /// The last stamp within the cut, for the homes from each key on. The first key is the empty one.
+    pub(crate) frontier: Vec<(Bytes, Stamp)>,
     /// A majority of the range with the fewest voters. Ranges take a while to follow a change of the charter's `copies`.
     pub(crate) majority: usize,
     /// The nodes that were not heard, each with its [`Self::filed_through`].
@@ -43,13 +43,38 @@ impl Cut {
         self.frontier == older.frontier && self.overruled.is_empty()
     }
 
-    /// In the order of their keys.
-    pub(crate) fn changes(&self, older: &Self) -> Vec<Stretch> {
-        let mut changes = Vec::new();
-        for (span, through) in self.frontier.parts(&Span::default()) {
-            let changed = older.frontier.parts(&span).filter(|(_, after)| *after != through);
-            changes.extend(changed.map(|(span, after)| Stretch { span, after, through }));
+    /// All keys, in order, divided wherever either cut changes its stamp.
+    pub(crate) fn since<'a>(&'a self, older: &'a Self) -> impl Iterator<Item = Stretch> {
+        let (mut rests, mut stamps) = ([&older.frontier[..], &self.frontier], [Stamp::default(); 2]);
+        let next_key =
+            |rests: [&'a [(Bytes, Stamp)]; 2]| rests.into_iter().filter_map(|it| Some(&it.first()?.0)).min();
+        std::iter::from_fn(move || {
+            let start = next_key(rests)?;
+            for (rest, stamp) in rests.iter_mut().zip(&mut stamps) {
+                if let [(key, next), later @ ..] = *rest
+                    && key == start
+                {
+                    (*rest, *stamp) = (later, *next);
+                }
+            }
+            let span = Span { start: start.clone(), end: next_key(rests).cloned() };
+            Some(Stretch { span, after: stamps[0], through: stamps[1] })
+        })
+    }
+
+    /// Puts its frontier in order. Only a history that operators have overruled can go back from the `older` one.
+    pub(crate) fn follow(&mut self, older: &Self) {
+        self.frontier.sort();
+        self.overruled.sort_by(|one, other| one.start.cmp(&other.start));
+        let mut frontier = Vec::<(Bytes, Stamp)>::with_capacity(self.frontier.len());
+        for Stretch { span, after, through } in self.since(older) {
+            let at = self.overruled.partition_point(|it| !it.ends_after(&span.start));
+            let may_go_back = self.overruled.get(at).is_some_and(|it| it.contains(&span.start));
+            let stamp = if may_go_back { through } else { through.max(after) };
+            frontier.extend(
+                frontier.last().is_none_or(|(_, last)| *last != stamp).then_some((span.start, stamp)),
+            );
         }
-        changes
+        self.frontier = frontier;
     }
 }

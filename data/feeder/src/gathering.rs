@@ -18,6 +18,7 @@ use crate::asking::{self, Line, Nodes};
 use crate::coverage::Coverage;
 use crate::cut::Cut;
 use crate::limits::*;
+use crate::sweep::Lists;
 
 /// How far a node has sent its rows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +48,7 @@ struct Source {
 
 struct Stream {
     tenure: u64,
-    stretches: Vec<Stretch>,
+    stretches: Packed<Stretch>,
     reach: Reach,
 }
 
@@ -57,7 +58,7 @@ type Versions = SmallVec<[(Bytes, Nodes); 1]>;
 pub struct Gathering {
     last: Arc<Cut>,
     pub cut: Arc<Cut>,
-    wanted: Vec<Stretch>,
+    is_idle: bool,
     sources: BTreeMap<ProcessId, Source>,
     /// `None` while it is out of date.
     coverage: Option<Coverage>,
@@ -74,16 +75,19 @@ pub struct Gathering {
     pub gaps: Vec<Gap>,
 }
 
+fn wanted<'a>(last: &'a Cut, cut: &'a Cut) -> impl Iterator<Item = Stretch> {
+    cut.since(last).filter(|it| it.after < it.through)
+}
+
 impl Gathering {
     pub fn new(last: Arc<Cut>, cut: Arc<Cut>, now_ms: Millis) -> Self {
-        let mut wanted = cut.changes(&last);
-        wanted.retain(|it| it.after < it.through);
+        let is_idle = wanted(&last, &cut).next().is_none();
         let overruled = |span: &Span| Gap { span: span.clone(), reason: GapReason::Overruled };
         Self {
             gaps: cut.overruled.iter().map(overruled).collect(),
             last,
             cut,
-            wanted,
+            is_idle,
             sources: BTreeMap::new(),
             coverage: None,
             undecided: BTreeMap::new(),
@@ -108,8 +112,9 @@ impl Gathering {
         let (reach, (after, is_first)) = (last.map_or(Reach::End, Reach::Through), &source.asked);
         match &mut source.stream {
             _ if *is_first => {
-                let stretches = Vec::from_iter(stretches.iter());
-                self.coverage.take_if(|_| source.stream.as_ref().is_none_or(|it| it.stretches != stretches));
+                self.coverage.take_if(|_| {
+                    source.stream.as_ref().is_none_or(|it| it.stretches.bytes() != stretches.bytes())
+                });
                 if source.stream.replace(Stream { tenure, stretches, reach: reach.clone() }).is_some() {
                     retract(&mut self.undecided, node);
                 }
@@ -148,15 +153,15 @@ impl Gathering {
             (source.stream, self.coverage) = (None, None);
             retract(&mut self.undecided, node);
         }
-        if self.wanted.is_empty() || self.awaits_first_pages(now_ms) {
-            return self.wanted.is_empty();
+        if self.is_idle || self.awaits_first_pages(now_ms) {
+            return self.is_idle;
         }
         self.accepts_gaps |= self.has_waited_out(map, now_ms);
         let coverage = self.coverage.take().unwrap_or_else(|| {
             let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
             Coverage::new(
-                &self.wanted,
-                streams.map(|(node, it)| (node, &it.stretches[..])),
+                wanted(&self.last, &self.cut),
+                Lists::new(streams.map(|(node, it)| (node, &it.stretches))),
                 self.last.majority.min(self.cut.majority),
                 map,
             )

@@ -13,6 +13,7 @@ mod cut;
 mod gathering;
 mod limits;
 mod pacer;
+mod sweep;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -135,7 +136,7 @@ impl Machine for Feeder {
             _ if self.router.charter().role(from.id) != Some(Role::Node) => {}
             (FeedMessage::Closed { nonce, head, pulse, copies }, Some(pacer), _) => {
                 self.router.note_head(now, from, head, out);
-                pacer.handle(from.id, (nonce, pulse), &copies, &self.router);
+                pacer.handle(from.id, (nonce, pulse), copies, &self.router);
             }
             (FeedMessage::Rows { nonce, tenure, stretches, rows, last }, _, Some(gathering)) => {
                 gathering.handle(from.id, nonce, Page { tenure, stretches, rows, last })

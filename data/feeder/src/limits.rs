@@ -38,12 +38,13 @@ pub fn again_ms(age_ms: Millis) -> Millis {
     (age_ms / 4).clamp(AGAIN_MS, MAX_AGAIN_MS)
 }
 
-/// A node's copies that count within one range of the map. An honest node has more only if the map lacks as many splits.
-pub const MAX_WORDS: usize = 32;
+/// A node's copies, or stretches, that count within one range of the map. An honest node has one more for each split, merge
+/// or image that the feeder has missed.
+pub const MAX_WORDS: usize = 256;
 /// A beat that has waited this long says what for.
 pub const STALL_MS: Millis = 2_000;
-/// How many times over a node's stretches may cover all keys. An honest one adds a layer with each image of a range.
-pub const MAX_LAYERS: usize = 16;
+/// An item of a node's list may take this much besides its keys, which is enough for its overrulings.
+pub const ITEM_MEMORY_BYTES: usize = 1 << 10;
 /// A beat lists about this many gaps at most. The last one then grows to cover the rest.
 pub const MAX_GAPS: usize = 64;
 /// A node that is never heard in time must still drop its records some day. Its peers tell it of each beat, so what it filed this

@@ -73,7 +73,7 @@ impl Pacer {
         &mut self,
         node: ProcessId,
         (nonce, pulse): (u64, Pulse),
-        copies: &Packed<Standing>,
+        copies: Packed<Standing>,
         router: &Router,
     ) {
         let Some(closing) = &mut self.closing else { return };

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 
 use countersign_raft::{Environment, NextTick};
 use countersign_types::disk::Lsn;
-use countersign_types::feed::{Beat, Pulse};
+use countersign_types::feed::{Beat, Pulse, Stamp};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::Packed;
 use countersign_types::wire::feed::{AskRows, BeatNews, Close, Due, FeedMessage, Standing};
-use countersign_types::{Millis, Peer, ProcessId};
+use countersign_types::{Millis, Peer, ProcessId, Span};
 
 use crate::env::Env;
 use crate::executor::Executor;
@@ -143,8 +143,12 @@ impl Feed {
             let (Executor { env, replicas, .. }, nonce) = (&*executor, ask.nonce);
             let (mut records, tenure) =
                 (env.local.records.borrow_mut(), *self.tenure.get_or_insert_with(|| env.random()));
-            let copies = || replicas.all().map(|it| &it.state).filter(|it| it.owns_keys());
-            let applied = || copies().map(|it| (&it.shape().span, it.summary.stamp));
+            let all = Span::default();
+            let applied = || {
+                replicas
+                    .overlapping(&all)
+                    .map(|it| (&it.shape().span, it.summary.stamp.min(Stamp::end_of(ask.through))))
+            };
             let stretches = if ask.wants_stretches {
                 records.stretches(ask.filed_after, applied())
             } else {

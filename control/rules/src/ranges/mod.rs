@@ -27,6 +27,19 @@ pub(crate) struct Ranges {
     tree: Tree,
 }
 
+impl crate::Map {
+    /// The range that has this key and all later ones, in order. It searches only once.
+    pub fn spans_from(&self, key: &[u8]) -> impl Iterator<Item = (RangeId, Span)> + use<'_> {
+        let Ranges { routes, slots, .. } = &self.ranges;
+        let first = routes.search(slots, key).unwrap_or_else(|next| next.saturating_sub(1));
+        let start = |id: RangeId| Bytes::copy_from_slice(&slots[id.0 as usize].start);
+        (first..).map_while(move |at| {
+            let id = routes.get(at)?;
+            Some((id, Span { start: start(id), end: routes.get(at + 1).map(start) }))
+        })
+    }
+}
+
 impl Ranges {
     pub fn new(members: usize, layout: &Layout, slots: Vec<Range>) -> Self {
         Self {

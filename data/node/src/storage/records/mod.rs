@@ -145,14 +145,14 @@ impl Records {
         filed_after: Beat,
         copies: impl Iterator<Item = (&'a Span, Stamp)>,
     ) -> Packed<Stretch> {
-        let mut packed = Packed::default();
-        if let Some(Ledger { since, ended, .. }) =
-            self.ledger.as_ref().filter(|_| filed_after >= self.released)
-        {
-            copies.flat_map(|(span, stamp)| stretches(since, span, stamp)).for_each(|it| packed.push(&it));
-            ended.iter().for_each(|(_, it)| packed.push(it));
-        }
-        packed
+        let Some(Ledger { since, ended, .. }) = self.ledger.as_ref().filter(|_| filed_after >= self.released)
+        else {
+            return Packed::default();
+        };
+        let present = copies.flat_map(|(span, stamp)| stretches(since, span, stamp));
+        let mut all = Vec::from_iter(present.chain(ended.iter().map(|(_, it)| it.clone())));
+        all.sort_unstable_by(|one, other| one.span.start.cmp(&other.span.start));
+        all.into()
     }
 
     /// Reads a page, and the last place that it covers if there may be more.
