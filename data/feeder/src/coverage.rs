@@ -43,7 +43,7 @@ impl Coverage {
     pub fn new(
         wanted: impl Iterator<Item = Stretch>,
         mut kept: Lists<Stretch>,
-        majority: usize,
+        (majority, hears_outsiders): (usize, bool),
         map: &Map,
     ) -> Self {
         let mut coverage = Self { majority, height: map.height(), ..Self::default() };
@@ -55,7 +55,9 @@ impl Coverage {
                 if !span.is_empty() {
                     let (members, part) = (asking::members(map, *range), Stretch { span, after, through });
                     let mut parts = coverage.divide(&part, &kept.at(&part.span, &members), &members);
-                    if parts.iter().any(|it| it.is_lacking(majority)) {
+                    let are_heard =
+                        || members.iter().filter(|it| everyone.binary_search(it).is_ok()).count() >= majority;
+                    if hears_outsiders && parts.iter().any(|it| it.is_lacking(majority)) && are_heard() {
                         parts = coverage.divide(&part, &kept.at(&part.span, &everyone), &members);
                     }
                     parts.into_iter().for_each(|part| coverage.add(part, &members));

@@ -71,6 +71,8 @@ pub struct Gathering {
     troubled: Vec<Span>,
     begun_ms: Millis,
     advanced_ms: Millis,
+    /// The present members of some range have had time to catch up, and still cannot tell.
+    hears_outsiders: bool,
     accepts_gaps: bool,
     pub gaps: Vec<Gap>,
 }
@@ -96,6 +98,7 @@ impl Gathering {
             troubled: Vec::new(),
             begun_ms: now_ms,
             advanced_ms: now_ms,
+            hears_outsiders: false,
             accepts_gaps: false,
         }
     }
@@ -156,13 +159,16 @@ impl Gathering {
         if self.is_idle || self.awaits_first_pages(now_ms) {
             return self.is_idle;
         }
+        if !self.hears_outsiders && !self.troubled.is_empty() && now_ms - self.advanced_ms >= RENEW_MS {
+            (self.hears_outsiders, self.coverage) = (true, None);
+        }
         self.accepts_gaps |= self.has_waited_out(map, now_ms);
         let coverage = self.coverage.take().unwrap_or_else(|| {
             let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
             Coverage::new(
                 wanted(&self.last, &self.cut),
                 Lists::new(streams.map(|(node, it)| (node, &it.stretches))),
-                self.last.majority.min(self.cut.majority),
+                (self.last.majority.min(self.cut.majority), self.hears_outsiders),
                 map,
             )
         });
