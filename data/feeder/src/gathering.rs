@@ -44,6 +44,7 @@ struct Source {
     /// When it may next be asked for a first page, and how often it has been. Each one has the coverage worked out again.
     renews_at_ms: Millis,
     renewals: u32,
+    bytes: u64,
 }
 
 struct Stream {
@@ -103,6 +104,11 @@ impl Gathering {
         }
     }
 
+    /// The most that two nodes have each sent.
+    pub fn node_bytes(&self) -> u64 {
+        asking::reached_by(2, self.sources.values().map(|it| it.bytes)).unwrap_or(0)
+    }
+
     pub fn handle_link_down(&mut self, node: ProcessId) {
         self.sources.entry(node).and_modify(|it| it.is_down = true);
     }
@@ -112,6 +118,7 @@ impl Gathering {
         if !source.line.take_answer(nonce) {
             return;
         }
+        source.bytes += rows.bytes().len() as u64;
         let (reach, (after, is_first)) = (last.map_or(Reach::End, Reach::Through), &source.asked);
         match &mut source.stream {
             _ if *is_first => {

@@ -58,7 +58,8 @@ pub struct Feeder {
 
 impl Feeder {
     /// The router needs a key that the charter lists as a feeder's. `last` is the cut of the last beat in the archive. Without
-    /// one the feed begins at the first cut, whose beat has no records. The first feeder closes a beat every `beat_ms`.
+    /// one the feed begins at the first cut, whose beat has no records. The first feeder closes a beat every `beat_ms`,
+    /// or sooner while nodes are very busy.
     pub fn new(router: Router, share: Share, last: Option<Arc<Cut>>, beat_ms: Millis) -> Self {
         let (nonces, (pacer, waiting, gathering, events)) = (router.draw(), Default::default());
         let mut feeder =
@@ -122,6 +123,8 @@ impl Feeder {
             if !is_done {
                 return gathering.ask(self.share, map, &mut self.nonces, self.now_ms, out);
             }
+            let node_bytes = gathering.node_bytes() * u64::from(self.share.count);
+            self.pacer.iter_mut().for_each(|pacer| pacer.node_bytes = node_bytes);
             self.events.extend(self.gathering.take().map(|it| Event::End { cut: it.cut, gaps: it.gaps }));
         }
     }

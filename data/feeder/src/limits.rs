@@ -52,3 +52,8 @@ pub const MAX_GAPS: usize = 64;
 pub const UNHEARD_BEATS: u64 = 8;
 /// During a long beat, a copy that was behind is asked this often whether it has caught up. One of the others may fail.
 pub const RENEW_MS: Millis = 1_000;
+/// A beat ends early once the busiest node should have this much of it, if the one before is archived. That fits in the
+/// smallest node's memory for records, and leaves little for its checkpoints to write.
+pub const NODE_BEAT_BYTES: u64 = 8 << 20;
+/// Each beat takes a few objects in the archive.
+pub const LEAST_BEAT_MS: Millis = 160;

@@ -12,12 +12,16 @@ use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId, Role};
 
 use crate::closing::Closing;
 use crate::cut::Cut;
+use crate::limits::{LEAST_BEAT_MS, NODE_BEAT_BYTES};
 
 pub struct Pacer {
     /// Sets its pulses apart from those of earlier runs.
     run: u64,
     beat_ms: Millis,
     next_at_ms: Millis,
+    /// When the last two beats began, and what the busiest nodes had of the last one gathered.
+    begun_ms: [Millis; 2],
+    pub node_bytes: u64,
     /// The highest beat that is known to have begun.
     highest: Beat,
     /// Whether it has fixed a cut since it started.
@@ -41,6 +45,8 @@ impl Pacer {
             run,
             beat_ms,
             next_at_ms: 0,
+            begun_ms: [0; 2],
+            node_bytes: 0,
             highest: last.as_ref().map_or(0, |it| it.beat) + 1,
             has_cut: false,
             is_outrun: false,
@@ -125,7 +131,11 @@ impl Pacer {
         while let Some((tag, _)) = router.poll_encoded() {
             self.nudges.remove(&tag);
         }
-        if self.closing.is_none() && has_room && now.steady_ms >= self.next_at_ms {
+        if self.closing.is_none()
+            && has_room
+            && (now.steady_ms >= self.next_at_ms || self.is_full(now.steady_ms))
+        {
+            self.begun_ms = [self.begun_ms[1], now.steady_ms];
             (self.highest, self.next_at_ms) = (self.highest + 1, now.steady_ms + self.beat_ms);
             let begun = Begun { beat: self.highest, charter: router.charter().number, feeder: self.run };
             let pulse = self.pulse.insert(router.log().identity().sign(begun)).clone();
@@ -140,6 +150,14 @@ impl Pacer {
             router.submit(now, *nonces, Command::Cancel { key: key.clone() });
             self.nudges.insert(*nonces, key);
         }
+    }
+
+    /// Whether the open beat should end early, going by the rate of the one before.
+    fn is_full(&self, now_ms: Millis) -> bool {
+        let (age_ms, last_ms) = (now_ms - self.begun_ms[1], self.begun_ms[1] - self.begun_ms[0]);
+        age_ms >= LEAST_BEAT_MS
+            && self.node_bytes.saturating_mul(age_ms) > NODE_BEAT_BYTES.saturating_mul(last_ms)
+            && self.archived.as_ref().map(|(_, beat)| *beat) == self.newest.as_ref().map(|it| it.beat)
     }
 
     /// Nodes hear of that at once, and not with the next beat. A checkpoint has to write all that they still keep.

@@ -154,7 +154,7 @@ fn a_lying_leader_and_a_follower_that_was_paused_cannot_keep_a_write_out_of_its_
     fed.restart_feeder();
     fed.twist = Box::new(hiding(liar));
     let beat = fed.last.as_ref().unwrap().beat;
-    fed.feed_for(100);
+    fed.feed_for(200);
     fed.slow_logs.clear();
     fed.feed_for(500);
     assert_eq!(fed.last.as_ref().unwrap().beat, beat);

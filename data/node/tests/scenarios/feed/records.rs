@@ -188,3 +188,18 @@ fn beats_add_no_entry_to_a_range_though_one_of_its_nodes_is_down() {
     assert_eq!(fed.feeder.router.counters().submitted, 0);
     assert_eq!(Vec::from_iter(fed.last.as_ref().unwrap().unheard()), [follower]);
 }
+
+#[test]
+fn beats_end_early_only_while_nodes_are_very_busy() {
+    let mut fed = Fed::new(3, 1);
+    let mut next_beat_ms = |writes| {
+        fed.catch_up();
+        (0..writes).for_each(|_| fed.submit(0, set("k", &"v".repeat(1 << 20))));
+        fed.catch_up();
+        let closed_ms = fed.last.as_ref().unwrap().closed_ms;
+        fed.catch_up();
+        fed.last.as_ref().unwrap().closed_ms - closed_ms
+    };
+    assert_eq!(next_beat_ms(1), BEAT_MS);
+    assert!(next_beat_ms(14) < BEAT_MS);
+}
