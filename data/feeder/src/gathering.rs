@@ -74,7 +74,8 @@ pub struct Gathering {
     advanced_ms: Millis,
     /// The present members of some range have had time to catch up, and still cannot tell.
     hears_outsiders: bool,
-    accepts_gaps: bool,
+    pub accepts_gaps: bool,
+    pub follows_gap: bool,
     pub gaps: Vec<Gap>,
 }
 
@@ -83,7 +84,7 @@ fn wanted<'a>(last: &'a Cut, cut: &'a Cut) -> impl Iterator<Item = Stretch> {
 }
 
 impl Gathering {
-    pub fn new(last: Arc<Cut>, cut: Arc<Cut>, now_ms: Millis) -> Self {
+    pub fn new(last: Arc<Cut>, cut: Arc<Cut>, follows_gap: bool, now_ms: Millis) -> Self {
         let is_idle = wanted(&last, &cut).next().is_none();
         let overruled = |span: &Span| Gap { span: span.clone(), reason: GapReason::Overruled };
         Self {
@@ -101,6 +102,7 @@ impl Gathering {
             advanced_ms: now_ms,
             hears_outsiders: false,
             accepts_gaps: false,
+            follows_gap,
         }
     }
 
@@ -249,13 +251,13 @@ impl Gathering {
     /// Whether there is no more hope for the troubled keys. A silent node may have their records, so it is awaited for as long
     /// as it is a member of their ranges or counts as alive.
     fn has_waited_out(&self, map: &Map, now_ms: Millis) -> bool {
-        let waited_ms = now_ms - self.advanced_ms;
-        if self.troubled.is_empty() || waited_ms < GAP_AFTER_MS {
+        let has_waited = |ms| now_ms - self.advanced_ms >= if self.follows_gap { NEXT_GAP_MS } else { ms };
+        if self.troubled.is_empty() || !has_waited(GAP_AFTER_MS) {
             return false;
         }
         let ranges = || self.troubled.iter().flat_map(|span| map.overlapping(span));
         self.silent().all(|node| {
-            waited_ms >= GAP_BESIDE_DEAD_MS
+            has_waited(GAP_BESIDE_DEAD_MS)
                 && map.is_dead(node)
                 && !ranges().any(|range| asking::members(map, range).contains(&node))
         })

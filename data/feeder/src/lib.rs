@@ -51,6 +51,8 @@ pub struct Feeder {
     last: Option<Arc<Cut>>,
     waiting: VecDeque<Arc<Cut>>,
     gathering: Option<Gathering>,
+    /// How many of the next beats may have begun by the end of the last long wait for lost records.
+    behind_gap: usize,
     events: VecDeque<Event>,
     nonces: u64,
     now_ms: Millis,
@@ -62,8 +64,19 @@ impl Feeder {
     /// or sooner while nodes are very busy.
     pub fn new(router: Router, share: Share, last: Option<Arc<Cut>>, beat_ms: Millis) -> Self {
         let (nonces, (pacer, waiting, gathering, events)) = (router.draw(), Default::default());
-        let mut feeder =
-            Self { router, share, beat_ms, pacer, last: None, waiting, gathering, events, nonces, now_ms: 0 };
+        let mut feeder = Self {
+            router,
+            share,
+            beat_ms,
+            pacer,
+            last: None,
+            waiting,
+            gathering,
+            events,
+            nonces,
+            now_ms: 0,
+            behind_gap: 0,
+        };
         feeder.start_again(last);
         feeder
     }
@@ -114,7 +127,8 @@ impl Feeder {
             let Some(gathering) = &mut self.gathering else {
                 let Some(cut) = self.waiting.pop_front() else { return };
                 let last = self.last.replace(cut.clone()).unwrap_or_else(|| cut.clone());
-                self.gathering = Some(Gathering::new(last, cut, self.now_ms));
+                self.gathering = Some(Gathering::new(last, cut, self.behind_gap > 0, self.now_ms));
+                self.behind_gap = self.behind_gap.saturating_sub(1);
                 continue;
             };
             let mut records = Vec::new();
@@ -122,6 +136,9 @@ impl Feeder {
             self.events.extend((!records.is_empty()).then_some(Event::Records(records)));
             if !is_done {
                 return gathering.ask(self.share, map, &mut self.nonces, self.now_ms, out);
+            }
+            if gathering.accepts_gaps && !gathering.follows_gap {
+                self.behind_gap = MAX_WAITING_CUTS + 1;
             }
             let node_bytes = gathering.node_bytes() * u64::from(self.share.count);
             self.pacer.iter_mut().for_each(|pacer| pacer.node_bytes = node_bytes);

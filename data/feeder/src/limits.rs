@@ -32,6 +32,8 @@ pub const MAX_WAITING_CUTS: usize = 8;
 pub const GAP_AFTER_MS: Millis = 10_000;
 /// The same while some node is dead, which may come back with them.
 pub const GAP_BESIDE_DEAD_MS: Millis = 60_000;
+/// Both, for the beats that have queued behind such a wait. They would otherwise each wait as long again for the same nodes.
+pub const NEXT_GAP_MS: Millis = 2_000;
 
 /// How long to wait between questions about trouble of this age.
 pub fn again_ms(age_ms: Millis) -> Millis {

@@ -145,6 +145,7 @@ fn a_decide_that_arrives_some_beats_late_commits_at_once_and_comes_in_the_next_b
 fn a_lying_leader_and_a_follower_that_was_paused_cannot_keep_a_write_out_of_its_beat() {
     let mut fed = Fed::new(3, 1);
     let [liar, paused, witness] = fed.voters();
+    fed.feed_for(1_000);
     fed.paused.insert(paused);
     fed.write("k");
     fed.paused.clear();

@@ -1,8 +1,9 @@
 //! The feed waits for records that may still come, and reports those that cannot.
 
-use countersign_types::Span;
 use countersign_types::feed::GapReason;
 use countersign_types::report::Kind;
+use countersign_types::wire::feed::FeedMessage;
+use countersign_types::{Message, Span};
 
 use super::*;
 use crate::cluster::DEAD_AFTER_MS;
@@ -124,4 +125,24 @@ fn two_copies_that_took_images_leave_one_witness_and_so_a_gap() {
         fed.settle();
     }
     fed.assert_gap(GapReason::NotKept);
+}
+
+#[test]
+fn beats_that_queue_behind_a_gap_do_not_each_wait_for_the_same_records() {
+    let mut fed = Fed::new(3, 1);
+    let [witness, ..] = fed.voters();
+    fed.twist = Box::new(move |mut sent| {
+        if let (true, Message::Feed(FeedMessage::Rows { stretches, .. })) =
+            (sent.from.id != witness, &mut sent.message)
+        {
+            *stretches = Default::default();
+        }
+        Some(sent)
+    });
+    for _ in 0..5 {
+        fed.write("k");
+        fed.feed_for(BEAT_MS);
+    }
+    fed.feed_for(25_000);
+    assert_eq!(fed.gaps.len(), 5);
 }
