@@ -35,6 +35,16 @@ A logged read is safe because a write that the snapshot holds was hashed before 
 - A range that cannot open the snapshot logs its reads until the driver gives the attempt up, or for 20 s if the driver dies just then. A stolen reader's key can keep that up.
 - A read across tags that meets the pause takes locks, or with a reader's key tries again.
 - A follower that misses the hold, or restarts after it, checks nothing. Beside a lying leader, that is a second failed copy.
-- The cost of logging reads during the pause has not been measured on hundreds of nodes.
+
+## Under load
+
+On 450 nodes at 1.5 million operations a second, a snapshot slowed all requests for 8 s and was then refused. We infer that logging every read of the pause made nodes late for each next attempt. So a node now logs 64 reads in a pause, and has the rest wait for its end.
+That has not run at that size. On 30 nodes and 12,000 ranges at 15,000 a second, on eight crowded cores, the noise hid any difference:
+
+| Build | `SNAPSHOT CREATE`, s | Reads' p99 around it, ms |
+|---|---|---|
+| Before one order | 2.9, 2.3, 1.3 | 436, 344, 186 |
+| All reads logged | 1.9, 3.1, 2.2 | 311, 733, 338 |
+| 64 in a pause | 0.9, 3.0, 3.4 | 129, 1,139, 1,327 |
 
 The tests are `scenarios/one_order.rs`. The planted bugs `reads-ignore-snapshots` and `followers-ignore-snapshots` are the old code and the first option.

@@ -31,3 +31,17 @@ A node goes on as soon as every session that may hold a lease has waived it. One
 **Not by ticks.** For 200 ms after a link closes, a node looks at every turn. A liar can close its link at will, so that is rationed.
 
 A pause or a power cut closes no link, and still costs 400 ms.
+
+## Results
+
+`scripts/node-loss`: six nodes, 20,000 operations a second with Zipf keys, four fifths reads, every answer checked. The builds took turns on eight cores of a crowded machine, with their data in memory. The quiet benchmark machine was not free. No request failed.
+
+| Build | Slowest request in each of three runs, ms |
+|---|---|
+| `5afc9e75` | 199, 91, 93 |
+| `da730e4e` | 754, 774, 680 |
+| With waivers, and that day's other changes | 117, 92, 45 |
+
+The three changes were not timed one by one.
+
+**A mistake in measuring.** We first used the realistic workload, and saw 15 to 34 ms. But then the unmended build did as well in some runs, which it cannot if the lost node has any traffic. That workload does not spread its keys over all the first ranges, so we discarded those runs.
