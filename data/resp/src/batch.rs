@@ -1,8 +1,9 @@
 //! Makes one command of several that have queued in a lane, and their replies of its reply.
 //!
-//! A batch runs atomically and in order. It holds reads or writes, never both: a read beside a write would be worked
-//! out by every copy, and remembered by them for a retry. But a `GET` that follows a plain `SET` of its key needs no
-//! node, and nor does a `SET` that the next one replaces, unless the change feed is on. So any pipeline of those two on one key takes two round trips.
+//! A batch runs atomically and in order. One that begins with a read holds only reads. A few reads may follow writes, since
+//! they would otherwise cost a round trip, and the writes behind them another entry. Every copy works such a read out, and
+//! remembers it for a retry. But a `GET` that follows a plain `SET` of its key needs no node, and nor does a `SET` that the
+//! next one replaces, unless the change feed is on. So any pipeline of those two on one key takes two round trips.
 
 use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES};
 use countersign_types::Failure;
@@ -11,7 +12,7 @@ use countersign_types::encoded::{EncodedCommand, EncodedReply, Form, take_values
 use countersign_types::keys::group;
 use smallvec::SmallVec;
 
-use crate::limits::{FOLDED_WITHIN_COMMANDS, MAX_BATCH_BYTES};
+use crate::limits::{FOLDED_WITHIN_COMMANDS, MAX_BATCH_BYTES, MAX_CARRIED_BYTES, MAX_CARRIED_KEYS};
 
 type Few<T> = SmallVec<[T; 8]>;
 
@@ -40,7 +41,7 @@ pub(crate) fn of<'a>(
     keeps_every_write: bool,
 ) -> Option<(Few<Source>, EncodedCommand)> {
     let (mut members, mut sources) = (Few::<&EncodedCommand>::new(), Few::new());
-    let (mut bytes, mut keys) = (0, 0);
+    let (mut bytes, mut keys, mut carried) = (0, 0, 0);
     for command in commands {
         let first = members.first().copied().unwrap_or(command);
         let earlier = earlier(&members, &sources, command);
@@ -48,8 +49,18 @@ pub(crate) fn of<'a>(
             (Some((at, Form::Get | Form::Set)), Form::Get) => Source::Earlier(at as u16),
             // A transaction stays atomic inside a batch, but its watches would abort its neighbours too.
             _ if command.can_join() && command.writes == first.writes => Source::Node,
+            _ if command.can_join() && first.writes && first.form != Form::Across => Source::Node,
             _ => break,
         };
+        if first.writes
+            && !command.writes
+            && !matches!(source, Source::Earlier(at) if members[usize::from(at)].writes)
+        {
+            carried += usize::from(command.keys);
+            if carried > MAX_CARRIED_KEYS || carried * reply_bytes > MAX_CARRIED_BYTES {
+                break;
+            }
+        }
         let echoed_bytes = earlier.filter(|_| first.writes).map_or(0, |at| members[at].len());
         bytes += command.weight() + if command.writes { 0 } else { reply_bytes.max(echoed_bytes) };
         keys += usize::from(command.keys);
@@ -99,7 +110,7 @@ pub(crate) fn needs_own_trip(first: &EncodedCommand, first_rides: bool, second: 
 
 /// The member that last read or may have written the key of `new`, or the one that it takes its reply from.
 fn earlier(members: &[&EncodedCommand], sources: &[Source], new: &EncodedCommand) -> Option<usize> {
-    let names_key = |it: &EncodedCommand| (it.writes && it.keys > 1) || it.key() == new.key();
+    let names_key = |it: &EncodedCommand| (members[0].writes && it.keys > 1) || it.key() == new.key();
     let last = (0..members.len()).rev().take(FOLDED_WITHIN_COMMANDS).find(|&at| names_key(members[at]))?;
     Some(if let Source::Earlier(origin) = sources[last] { origin.into() } else { last })
 }

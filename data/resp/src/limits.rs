@@ -94,6 +94,10 @@ pub(crate) const MAX_COPIED_BYTES: usize = 1 << 10;
 /// A batch is one log entry, and holds up its node's other ranges while it runs. Its usual replies count too.
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The reads that a batch of writes takes along: their keys, and their usual replies. More would cost the range more in its
+/// log than in a round trip of their own.
+pub(crate) const MAX_CARRIED_KEYS: usize = 16;
+pub(crate) const MAX_CARRIED_BYTES: usize = 16 << 10;
 /// A batch across tags waits for the slowest of their ranges, and its locks keep others waiting meanwhile. This counts a
 /// tag once for each command that names it.
 pub(crate) const MAX_BATCH_TAGS: usize = 512;

@@ -28,7 +28,7 @@ fn run_at_pace(world: &mut World, trip_ms: Millis) {
 #[test]
 fn a_pipeline_of_many_round_trips_is_slowed_and_not_refused() {
     for requests in [
-        "INCR {a}1; GET {a}1",
+        "INCR {a}1; RANGE {a} {a}z",
         "WATCH a; MULTI; INCR a; EXEC",
         "DEL a b; SET a 1; EXISTS b",
         "DEL a b; EXISTS b c; SET c 1; DEL c a",

@@ -36,15 +36,34 @@ fn what_queues_behind_a_command_leaves_as_one_batch() {
 }
 
 #[test]
-fn reads_never_travel_with_writes() {
+fn reads_travel_with_earlier_writes_but_not_with_later_ones() {
     let mut world = World::new();
     world.send("GET {a}1; GET {a}2; INCR {a}1; INCR {a}2; GET {a}1; EXISTS {a}2; INCR {a}1");
-    for (count, writes) in [(2, false), (2, true), (2, false), (1, true)] {
+    for writes in [&[false; 2][..], &[true, true, false, false, true]] {
         let command = world.take_only_command();
-        assert_eq!(command.1.ops().iter().map(Op::writes).collect::<Vec<_>>(), vec![writes; count]);
+        assert_eq!(command.1.ops().iter().map(Op::writes).collect::<Vec<_>>(), writes);
         world.complete(command);
     }
     assert_eq!(world.take_output(), "$-1 $-1 :1 :1 $1 1 :1 :2");
+}
+
+#[test]
+fn writes_take_only_a_few_reads_along() {
+    let mut world = World::new();
+    world.send(&format!("INCR a{}", "; GET a".repeat(40)));
+    let first = world.take_only_command();
+    world.complete(first);
+    assert_eq!(world.take_output(), format!(":1{}", " $1 1".repeat(16)));
+    assert!(!world.take_only_command().1.writes());
+}
+
+#[test]
+fn a_set_that_a_read_has_seen_is_not_replaced_by_the_next() {
+    let mut world = World::new();
+    world.send("SET {a}2 x; MGET {a}1 {a}2; SET {a}2 y; STRLEN {a}2; SET {a}2 zz");
+    let batch = world.take_only_command();
+    world.complete(batch);
+    assert_eq!(world.take_output(), "+OK *2 $-1 $1 x +OK :1 +OK");
 }
 
 #[test]
