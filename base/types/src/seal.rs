@@ -21,8 +21,8 @@ use crate::{Charter, Identity, Millis, ProcessId, PublicKey, codec, encoded};
 
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
-/// The same for a fingerprint, whose hash is quicker.
-const SHORT_REPLY_BYTES: usize = 12 << 10;
+/// The same for a fingerprint, and POLYVAL.
+const SHORT_REPLY_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(#[serde(with = "codec::raw")] pub [u8; 8]);
@@ -258,7 +258,10 @@ impl Key {
         let hash = |bytes: &[u8]| SipHasher13::new_with_key(&self.for_opinions).hash(bytes).as_u128();
         let hash = match bytes.len() <= SHORT_REPLY_BYTES {
             true => hash(bytes),
-            false => hash(blake3::hash(bytes).as_bytes()) ^ (Purpose::LongReply as u128) << 8,
+            false => {
+                let short = [(bytes.len() as u128).to_le_bytes(), self.hash(bytes)];
+                hash(short.as_flattened()) ^ (Purpose::LongReply as u128) << 8
+            }
         };
         // Each kind of input has its own constant, so that equal bytes of two kinds differ.
         Fingerprint((hash ^ purpose as u128).to_le_bytes())
