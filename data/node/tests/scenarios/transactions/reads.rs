@@ -185,6 +185,8 @@ fn every_kind_of_change_is_found_whether_or_not_the_copy_was_listing_its_writes(
         cluster.ask(0, change).unwrap();
         cluster.run(1_000);
         assert!(glimpse(&mut cluster, read).has_changed);
+        let (watches, ops) = (vec![(bytes(ALICE), point)], atomic([adjust(ALICE, 1)]).ops().to_vec());
+        assert_eq!(cluster.ask(1, Command::Atomic { watches, ops }), Ok(Reply::Aborted));
     }
 }
 
