@@ -87,9 +87,6 @@ pub const AGREEMENT_MS: Millis = 1000;
 pub const QUERY_MS: Millis = 4000;
 /// Reads stop waiting for owed writes once none of those has come for this long. That outlasts a failover.
 pub const OWED_WAIT_MS: Millis = 1000;
-/// A leader answers a read again this often at most, as it applies writes to the keys. Writes that are under way together
-/// seldom take more steps: one for those that followers have, and one for those that it is syncing.
-pub const FURTHER_ANSWERS: u8 = 2;
 /// The long reads that one range has in its log at once.
 pub const OPEN_QUERIES: usize = 256;
 /// A leader remembers the last write to this many groups of keys. A follower's opinion must be only as new as that.

@@ -117,9 +117,8 @@ impl<'a> PlainReads<'a> {
         Some(Request { wanted, number, range, reply_room, after, command: ops })
     }
 
-    /// Answers those that it can, and returns where each of the others begins. So it does for those that it must answer
-    /// again, with the entry that they are to wait for.
-    pub fn answer(&mut self, executor: &mut Executor, to: Peer, key: &Key) -> Vec<(&'a [u8], Option<Index>)> {
+    /// Answers those that it can, and returns where each of the others begins.
+    pub fn answer(&mut self, executor: &mut Executor, to: Peer, key: &Key) -> Vec<&'a [u8]> {
         let Executor { env, replicas, services, actions, .. } = executor;
         replicas.prefetch(self.reads.iter().map(|read| read.request.range));
         let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
@@ -145,7 +144,6 @@ impl<'a> PlainReads<'a> {
             let basis = replica.read_plainly((wanted, after), keys, work, env, actions)?;
             let duties = std::mem::take(&mut actions.duties);
             services.scheduler.request(range, duties, &mut replica.books.queued, env.now());
-            let mut follows = basis.follows;
             if is_claim {
                 actions.stats.reads += 1;
                 services.outgoing.add_response(to, |out| found.encode_claim(with_news(basis), out));
@@ -155,19 +153,14 @@ impl<'a> PlainReads<'a> {
                 work = Some((work + bytes_work(changed.sum())) * (1 + changes.len()))
                     .filter(|&it| it <= work_max)?;
                 let versions = query::versions(&replica.state, &changes, (basis, after))
-                    .map(|(changes, basis)| (changes, with_news(basis)))
-                    .inspect(|(_, basis)| follows = basis.follows);
+                    .map(|(changes, basis)| (changes, with_news(basis)));
                 services.outgoing.add_response(to, |out| found.encode_opinion(versions, key, out));
             }
             env.budgets.charge(Class::Plain, work);
-            Some(follows)
+            Some(())
         };
-        let others = self
-            .reads
-            .drain(..)
-            .map(|read| (read.encoding, answer(&read)))
-            .filter(|(_, follows)| *follows != Some(0))
-            .collect();
+        let others =
+            self.reads.drain(..).filter(|read| answer(read).is_none()).map(|read| read.encoding).collect();
         self.keys.clear();
         self.parts.clear();
         others

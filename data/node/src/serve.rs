@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_kv as kv;
-use countersign_raft::{Environment, Index};
+use countersign_raft::Environment;
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Queue};
@@ -102,20 +102,15 @@ impl Server {
         let key = &executor.env.key_with(from.id).unwrap_or_default();
         let (mut rest, mut room) = (requests.bytes(), MAX_BATCH_MEMORY_BYTES);
         let mut plain = PlainReads::default();
-        let mut serve = |executor: &mut Executor, rest: &mut &[u8], follows| {
+        let mut serve = |executor: &mut Executor, rest: &mut &[u8]| {
             let request = codec::take_within(rest, &mut room, MAX_REQUEST_MEMORY_BYTES);
-            request
-                .map(|request| self.read(executor, (from, session, challenge), key, request, follows))
-                .is_some()
+            request.map(|request| self.read(executor, (from, session, challenge), key, request)).is_some()
         };
         for count in 1..=MAX_BATCH_ITEMS {
-            let is_over = !(is_router && plain.take(&mut rest) || serve(executor, &mut rest, None))
+            let is_over = !(is_router && plain.take(&mut rest) || serve(executor, &mut rest))
                 || count == MAX_BATCH_ITEMS;
             if is_over || plain.is_full() {
-                plain
-                    .answer(executor, from, key)
-                    .iter_mut()
-                    .for_each(|(other, follows)| _ = serve(executor, other, *follows));
+                plain.answer(executor, from, key).iter_mut().for_each(|other| _ = serve(executor, other));
             }
             if is_over {
                 return;
@@ -123,14 +118,13 @@ impl Server {
         }
     }
 
-    /// Answers a read at once if it is quick. Only the others become calls, and those that it `follows` with another answer.
+    /// Answers a read at once if it is quick. Only the others become calls.
     fn read(
         &mut self,
         executor: &mut Executor,
         (from, session, challenge): (Peer, u64, u64),
         key: &Key,
         Request { number, range, reply_room, after, wanted, command }: Request,
-        mut follows: Option<Index>,
     ) {
         let refusal = || command.writes().then(|| "a write must be sealed".into());
         if let Some(reason) = kv::check(&command).err().or_else(refusal) {
@@ -141,31 +135,14 @@ impl Server {
             executor.actions.acts.extend(executor.replicas.route(range, command.route()).map(read));
         }
         let mut left = Query::Unfit;
-        if after == 0 && follows.is_none() && self.has_room(executor, Class::Light) {
-            let read = Read {
-                command: &command,
-                wanted,
-                reply_room,
-                after,
-                may_follow: true,
-                key,
-                is_fetched: false,
-            };
-            match answer(executor, range, (from, number), &read) {
-                Ok(0) => return,
-                Ok(index) => follows = Some(index),
-                Err(query) => left = *query,
-            }
+        if after == 0 && self.has_room(executor, Class::Light) {
+            let read = Read { command: &command, wanted, reply_room, after, key, is_fetched: false };
+            let Some(query) = answer(executor, range, (from, number), &read) else { return };
+            left = query;
         }
         let ticket = Ticket { session, number, floor: challenge };
-        // A router that names an entry to wait for has asked before, and waits for no further answers.
-        let answers = if after > 0 { FURTHER_ANSWERS } else { follows.is_some().into() };
-        let after = follows.unwrap_or(after);
-        let call = Call {
-            after,
-            answers,
-            ..Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets)
-        };
+        let call =
+            Call { after, ..Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets) };
         if let Some(call) = self.read_later(executor, range, call, left) {
             self.submit(executor, range, call);
         }
@@ -335,14 +312,8 @@ impl Server {
                 return;
             }
             let key = executor.env.key_with(call.from.id).unwrap_or_default();
-            let left = match answer(executor, range, (call.from, call.ticket.number), &call.as_read(&key)) {
-                Ok(0) => return,
-                Ok(after) => {
-                    return self.submit(executor, range, Call { after, answers: call.answers + 1, ..call });
-                }
-                Err(left) => *left,
-            };
-            match self.read_later(executor, range, call, left) {
+            let left = answer(executor, range, (call.from, call.ticket.number), &call.as_read(&key));
+            match left.and_then(|left| self.read_later(executor, range, call, left)) {
                 Some(unfit)
                     if matches!(unfit.command, Command::Look(_))
                         && executor.replicas.state(range).is_some_and(|copy| copy.raft.leads()) =>
@@ -449,18 +420,12 @@ impl Server {
     }
 }
 
-/// Sends the claim or the opinion of this very range, and returns the entry for which it must answer again, or 0. Or
-/// else it returns what stands in the way.
-fn answer(
-    executor: &mut Executor,
-    range: RangeId,
-    (to, number): (Peer, u64),
-    read: &Read,
-) -> Result<Index, Box<Query>> {
+/// Sends the claim or the opinion of this very range, or else returns what stands in the way.
+fn answer(executor: &mut Executor, range: RangeId, (to, number): (Peer, u64), read: &Read) -> Option<Query> {
     let Executor { env, replicas, services, actions, fault, .. } = executor;
     env.budgets.charge(Class::Light, 1);
     let Some(replica) = replicas.get_mut(range).filter(|it| it.state.holds(read.command.route())) else {
-        return Err(Query::Unfit.into());
+        return Some(Query::Unfit);
     };
     let query = reads::answer(replica, read, &mut *services.store, env, actions);
     let duties = std::mem::take(&mut actions.duties);
@@ -468,19 +433,13 @@ fn answer(
     match query {
         Ok(Query::Done(outcome)) => {
             actions.stats.reads += u64::from(read.wanted == Wanted::Claim);
-            let follows = match &outcome {
-                Outcome::Claim(_, basis) => basis.follows,
-                Outcome::Opinion(versions) => versions.first().map_or(0, |(_, basis)| basis.follows),
-                _ => 0,
-            };
-            services.outgoing.respond(to, number, outcome);
-            return Ok(follows);
+            services.outgoing.respond(to, number, outcome)
         }
-        Ok(left) => return Err(left.into()),
+        Ok(left) => return Some(left),
         // The node stops without sending anything.
         Err(error) => _ = fault.get_or_insert(error),
     }
-    Ok(0)
+    None
 }
 
 /// What a read's attempts at one node have in common.

@@ -13,7 +13,6 @@ use countersign_types::wire::health::Lease;
 use countersign_types::{Millis, Now, ProcessId};
 
 use crate::Router;
-use crate::leaders::Candidates;
 use crate::leases::Cover;
 use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
@@ -36,7 +35,7 @@ impl Router {
             Count::Open if pending.tally.silent().all(|node| self.links[node].down) => {
                 return self.ask_again(now, number, READ_TRIES);
             }
-            Count::Open | Count::Unfinished => return self.await_opinions(now, number),
+            Count::Open => return self.await_opinions(now, number),
             Count::Failed => return self.handle_disagreement(now, number),
         };
         let begun_ms = pending.tally.begun_ms.unwrap_or(now.steady_ms);
@@ -145,11 +144,8 @@ impl Router {
                 self.claimed.push_back((now.steady_ms, number));
                 continue;
             }
-            let late = Candidates::from_iter(pending.tally.silent().chain(lessor));
-            late.iter().for_each(|&node| self.links[node].is_doubted = true);
-            // If all have answered once, only the write that they wait for is slow.
-            let tries = if late.is_empty() && pending.tally.expects_more() { READ_TRIES } else { 1 };
-            self.ask_again(now, number, tries);
+            pending.tally.silent().chain(lessor).for_each(|node| self.links[node].is_doubted = true);
+            self.ask_again(now, number, 1);
         }
     }
 

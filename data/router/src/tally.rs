@@ -28,7 +28,7 @@ pub struct Tally {
     pub begun_ms: Option<Millis>,
     /// The last voter for whose lease it has waited.
     pub awaited_lease: Option<ProcessId>,
-    /// What copies owed when they first spoke, once any is asked or answers again.
+    /// What copies owed when they first spoke, once any is asked again.
     debts: Vec<Debt>,
 }
 
@@ -68,8 +68,6 @@ impl Agreement {
 pub enum Count {
     Agreed(Agreement),
     Open,
-    /// All have spoken, and some will [speak again](Basis::follows).
-    Unfinished,
     /// All have spoken, and it is not enough.
     Failed,
 }
@@ -142,16 +140,10 @@ impl Tally {
     }
 
     pub fn note_claim(&mut self, from: ProcessId, reply: EncodedReply, basis: Basis) {
-        if self.claim.is_some() {
-            self.keep_debts();
-        }
         self.claim = Some((from, reply, basis));
     }
 
     pub fn note_opinion(&mut self, from: ProcessId, opinion: Opinion) {
-        if self.asked.iter().any(|(asked, said)| *asked == from && said.is_some()) {
-            self.keep_debts();
-        }
         if let Some((_, said)) = self.asked.iter_mut().find(|(asked, _)| *asked == from) {
             *said = Some(if opinion.len() > MAX_VERSIONS { Opinion::new() } else { opinion });
         }
@@ -172,17 +164,6 @@ impl Tally {
     /// Those who were asked for an opinion, and have not answered.
     pub fn silent(&self) -> impl Iterator<Item = ProcessId> {
         self.others().filter(|(_, said)| said.is_none()).map(|(node, _)| node)
-    }
-
-    /// Whether the copies may yet agree without being asked again. They are waited for like that only once.
-    #[inline(never)]
-    pub fn expects_more(&self) -> bool {
-        let follows = |said: &Opinion| said.first().is_some_and(|(_, basis)| basis.follows > 0);
-        self.misses == 0
-            && match self.is_claim_old() {
-                true => self.claim.as_ref().is_some_and(|(.., claim)| claim.follows > 0),
-                false => self.others().any(|(_, said)| said.is_some_and(follows)),
-            }
     }
 
     /// Forgets the opinions that were given before their copies had the claim's entry, once, and returns whose they were.
@@ -233,8 +214,6 @@ impl Tally {
             Count::Agreed(agreement)
         } else if self.silent().next().is_some() {
             Count::Open
-        } else if self.expects_more() {
-            Count::Unfinished
         } else {
             Count::Failed
         }

@@ -104,8 +104,6 @@ pub struct Basis {
     pub point: Index,
     /// For a `Look`: whether this reply may rest on a write from after the point that was named.
     pub has_changed: bool,
-    /// The copy will answer again, unasked, once it can show this entry. 0 if it will not.
-    pub follows: Index,
 }
 
 /// A [`Basis`] in whole words, which take a fifth of the work of numbers of varying length.
@@ -121,7 +119,6 @@ struct Words(
     #[serde(with = "codec::fixed")] Index,
     Index,
     bool,
-    Index,
 );
 
 /// A leader, and then other nodes of its range. In a [`Basis`], those are the ones that the copy accounts for as voters.
@@ -174,32 +171,17 @@ impl Crew {
 impl From<Basis> for Words {
     #[inline]
     fn from(
-        Basis {
-            range,
-            term,
-            version,
-            index,
-            rests_on,
-            owes,
-            crew,
-            votes,
-            pairs,
-            point,
-            has_changed,
-            follows,
-        }: Basis,
+        Basis { range, term, version, index, rests_on, owes, crew, votes, pairs, point, has_changed }: Basis,
     ) -> Self {
         let both = u64::from(range.0) << 32 | u64::from(version);
         let crew = std::array::from_fn(|at| crew.0[at / 2].to_le_bytes()[at % 2]);
-        Self(both, term, index, rests_on, votes, pairs.0, crew, owes, point, has_changed, follows)
+        Self(both, term, index, rests_on, votes, pairs.0, crew, owes, point, has_changed)
     }
 }
 
 impl From<Words> for Basis {
     #[inline]
-    fn from(
-        Words(both, term, index, rests_on, votes, pairs, crew, owes, point, has_changed, follows): Words,
-    ) -> Self {
+    fn from(Words(both, term, index, rests_on, votes, pairs, crew, owes, point, has_changed): Words) -> Self {
         let pairs = Pairs(pairs);
         Self {
             range: RangeId((both >> 32) as u32),
@@ -213,7 +195,6 @@ impl From<Words> for Basis {
             pairs,
             point,
             has_changed,
-            follows,
         }
     }
 }

@@ -19,8 +19,6 @@ pub struct Call {
     pub wanted: Wanted,
     /// For a read: the entry that it waits for, or 0.
     pub after: Index,
-    /// How many answers such a read has had from this node.
-    pub answers: u8,
     pub command: Command,
     /// For a write: what its router sent, and the numbers that it has had before.
     pub sealed: Option<SealedWrite>,
@@ -64,7 +62,6 @@ impl Call {
             reply_room,
             wanted,
             after: 0,
-            answers: 0,
             command,
             sealed: None,
             former: None,

@@ -35,8 +35,6 @@ pub struct Read<'a> {
     pub wanted: Wanted,
     pub reply_room: u32,
     pub after: Index,
-    /// Whether the copy may [answer again](Basis::follows) after this.
-    pub may_follow: bool,
     /// The key that this node shares with its sender.
     pub key: &'a Key,
     /// A background task has read its rows.
@@ -46,15 +44,7 @@ pub struct Read<'a> {
 impl Call {
     pub fn as_read<'a>(&'a self, key: &'a Key) -> Read<'a> {
         let &Self { ref command, wanted, reply_room, after, is_fetched, .. } = self;
-        Read {
-            command,
-            wanted,
-            reply_room,
-            after,
-            may_follow: self.answers < FURTHER_ANSWERS,
-            key,
-            is_fetched,
-        }
+        Read { command, wanted, reply_room, after, key, is_fetched }
     }
 }
 
@@ -72,7 +62,6 @@ pub enum Query {
 
 impl Read<'_> {
     pub fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
-        let basis = if self.may_follow { basis } else { Basis { follows: 0, ..basis } };
         match self.wanted {
             // The leader will refuse such a reply too, and the router will ask both again.
             Wanted::Opinion => {
@@ -112,7 +101,6 @@ pub fn basis(copy: &State, index: Index, env: &Env) -> Option<Basis> {
         owes: 0,
         point: 0,
         has_changed: false,
-        follows: 0,
         crew,
         votes,
         pairs,
@@ -128,12 +116,11 @@ pub fn claim_basis<'a>(
     env: &Env,
 ) -> Option<Basis> {
     let basis = basis(copy, changed_at.max(after.min(copy.applied())), env)?;
-    if !owed::owes_unapplied(copy) && copy.ahead.through.index == copy.applied() {
+    if !owed::owes_unapplied(copy) {
         return Some(basis);
     }
     let (changes, searched) = unapplied()?;
-    let follows = changes.first().map_or(0, |(index, _)| *index);
-    Some(Basis { owes: owed::last_owed(copy, &changes, searched), follows, ..basis })
+    Some(Basis { owes: owed::last_owed(copy, &changes, searched), ..basis })
 }
 
 /// The unapplied effects on which a read depends, and the entry through which there are no others.
@@ -173,7 +160,7 @@ pub fn query(
             let slow = move |read: &Read, rows: &mut dyn Rows| {
                 let changes: Changes = changes.iter().map(|(index, effect)| (*index, effect)).collect();
                 let reply = kv::read(read.command, &bounds, tombstones_max, &mut Changed(&changes, rows))?;
-                Ok(read.testify(reply, Basis { follows: 0, ..basis }))
+                Ok(read.testify(reply, basis))
             };
             Query::Slow(queue(read.command), Box::new(slow))
         }
@@ -192,11 +179,6 @@ pub fn versions<'a, T>(
     (basis, after): (Basis, Index),
 ) -> impl Iterator<Item = (&'a [(Index, T)], Basis)> {
     let basis = Basis { owes: owed::last_owed(copy, changes, basis.index), ..basis };
-    // What it first owed holds for the whole read, so one more answer is enough.
-    let basis = Basis {
-        follows: if after == 0 && owed::is_awaited(copy, basis.owes) { basis.owes } else { 0 },
-        ..basis
-    };
     let least = if after > 0 { after } else { basis.owes };
     let passed = changes.partition_point(|(index, _)| *index <= owed::passed(copy));
     let (mut stops, mut next) = (copy.ahead.stops().chain([copy.applied()]), Some(passed));

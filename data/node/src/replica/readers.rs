@@ -1,7 +1,6 @@
 //! Reads that wait for a write to their keys, which some copy has said that it owes.
 //!
-//! A copy that answers while such a write is under way keeps the read too, and answers again when it can show the write. Both
-//! only spare the router a further try. The router checks for itself that each answer is new enough.
+//! Waiting only spares the router a third try. The router checks for itself that each answer is new enough.
 
 use countersign_raft::{Environment, Index, Term};
 use countersign_types::Millis;

@@ -1,7 +1,6 @@
 //! Reads of rows that are being written, and of ranges that have lost a voter.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
-use countersign_types::machine::TICK_MS;
 use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
 use countersign_types::wire::health::{HealthMessage, Listing};
 use countersign_types::{Message, ProcessId, RangeId, Span};
@@ -59,11 +58,6 @@ fn count_right(cluster: &mut Cluster, replies: &[Reply]) -> usize {
 
 #[test]
 fn a_read_waits_for_the_write_under_way_to_its_keys_but_not_for_those_that_follow() {
-    assert_eq!([false, true].map(reads_asked_again_beside_writes), [0, 18]);
-}
-
-/// The copies answer again by themselves, and the router asks them only if the write `is_slow`.
-fn reads_asked_again_beside_writes(is_slow: bool) -> u64 {
     let mut cluster = Cluster::new(3, 1);
     cluster.set("{t}b", "0");
     cluster.set("{t}c", "0");
@@ -93,11 +87,7 @@ fn reads_asked_again_beside_writes(is_slow: bool) -> u64 {
     ] {
         let replies = begin_reads(&mut cluster, values);
         assert_eq!(count_right(&mut cluster, &replies), untouched);
-        let asked = cluster.router(0).counters().reads_asked_again;
-        while is_slow && cluster.router(0).counters().reads_asked_again == asked {
-            cluster.run(TICK_MS);
-        }
-        let questions = Vec::from_iter(cluster.lost.drain(..).filter(asks_follower_again));
+        let questions = std::mem::take(&mut cluster.lost);
         let later = write(&mut cluster, next);
         cluster.deliver_again(&questions);
         cluster.deliver_all();
@@ -106,11 +96,9 @@ fn reads_asked_again_beside_writes(is_slow: bool) -> u64 {
         cluster.deliver_all();
         assert_eq!(count_right(&mut cluster, &replies), replies.len() - untouched);
     }
-    // As time passes, the leader logs entries of its own.
-    assert!(is_slow || cluster.copy(leader, RangeId(0)).unwrap().last.index == first + 3);
+    assert_eq!(cluster.copy(leader, RangeId(0)).unwrap().last.index, first + 3);
     let counters = cluster.router(0).counters();
-    assert_eq!(counters.reads_through_log, 0);
-    counters.reads_asked_again
+    assert_eq!((counters.reads_asked_again, counters.reads_through_log), (18, 0));
 }
 
 #[test]

@@ -22,7 +22,6 @@ pub static BASIS: LazyLock<Basis> = LazyLock::new(|| {
         owes: 0,
         point: 0,
         has_changed: false,
-        follows: 0,
         crew,
         votes: 2,
         pairs: Pairs(0b101),
@@ -281,27 +280,4 @@ fn a_look_takes_the_earlier_point_and_either_copys_word_for_a_change() {
         let glimpse = Glimpse { values, point: Mark { range: BASIS.range, index: 75 }, has_changed: true };
         assert_eq!(rig.results(), [(0, Ok(Reply::Glimpse(glimpse.into())))]);
     }
-}
-
-#[test]
-fn copies_that_will_answer_again_are_not_asked_again() {
-    let mut rig = Rig::new();
-    let (number, second) = read(&mut rig);
-    claim(&mut rig, number, Basis { follows: 71, ..*BASIS });
-    opine(&mut rig, second, number, Some(("100", Basis { owes: 71, follows: 71, ..*BASIS })));
-    claim(&mut rig, number, Basis { index: 71, ..*BASIS });
-    assert!(rig.results().is_empty() && rig.sent().is_empty() && rig.consulted.is_empty());
-    opine(&mut rig, second, number, Some(("100", Basis { index: 71, owes: 75, ..*BASIS })));
-    assert_eq!(rig.results(), [(0, Ok(reply("100")))]);
-}
-
-#[test]
-fn copies_are_asked_again_if_a_further_answer_never_comes() {
-    let mut rig = Rig::new();
-    let (number, second) = read(&mut rig);
-    claim(&mut rig, number, Basis { follows: 71, ..*BASIS });
-    opine(&mut rig, second, number, Some(("100", Basis { owes: 71, ..*BASIS })));
-    assert!(rig.sent().is_empty());
-    rig.wait(60);
-    assert_eq!((asked(&mut rig), rig.awaited), ((number, second), 71));
 }

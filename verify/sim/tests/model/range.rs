@@ -350,7 +350,6 @@ impl<const N: usize> State<N> {
                     owes: 0,
                     point: 0,
                     has_changed: false,
-                    follows: 0,
                     crew,
                     votes: if it.is_claim { 2 * (Self::MAJORITY as u8 - 1) } else { 2 },
                     pairs: countersign_types::starts::Pairs(1),
