@@ -63,6 +63,7 @@
 - [A pipeline's commands across tags](decisions/pipelines-across-tags.md). A command takes a seat in each tag's lane, and takes along the commands that wait only for it.
 - [Pipelines: one command in flight for each tag, and the rest in a batch](decisions/pipelines.md). One command in flight for each tag, and the rest in a batch.
 - [Reads across tags](decisions/reads-across-tags.md). Ask two copies whether the keys have changed since a point in their logs, and let the one range that has changed be the moment.
+- [A pipeline's writes take a few reads along](decisions/reads-behind-writes.md). Reads that follow a write of their tag run in its entry. That gives pipelined mixed traffic 5 to 12%.
 - [A request's path through its router, and its seal](decisions/request-table.md). SipHash stays, a request is encoded once, and why instructions misled. **Not met:** the budgets for a read and a `SET`.
 - [Replies of unknown size](decisions/room-for-replies.md). A window of its own for large values.
 - [When the router refuses work](decisions/router-overload.md). Input waits in its socket.
@@ -79,6 +80,7 @@
 
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
+- [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
 - [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. Both targets are missed.
 - [A replay fetches its rows ahead](decisions/cold-restarts.md). Reading threads run ahead of the replay, and a node whose writes wait for the disk keeps a shorter log.
@@ -210,6 +212,7 @@
 - [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
 - [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
 - [Reading and replaying the feed](measurements/reading-and-replaying-the-feed.md). At 100,000 writes a second a record is readable within 1.5 s at p99. A restore replays 270,000 plain writes a second, but only 50,000 transfers.
+- [What reads cost after reads across tags were rebuilt](measurements/reads-again.md). Payments are level with `5afc9e75` again. Mixed traffic is still a third below it, and the target of twice is missed by far.
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)

@@ -1,6 +1,6 @@
 # A copy answers a read again, unasked
 
-> **Speed and scale.** It removed nine in ten of the router's second requests, but gained no speed on one machine. The wait for the write remains.
+> **Speed and scale.** It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
 
 ## The problem
 
@@ -15,7 +15,7 @@ A follower *owes* a write from when it promises it, since the third copy may the
 | Ask the third copy, and skip a write that no follower has synced | It halves the time in which a write stops reads. But it costs a round trip or a third opinion, and needs a new argument for restarts. Not built |
 | A follower promises only after its sync | Every write would take one more hop |
 | A follower that owes a write does not work out its first opinion | Built, and dropped. Payments made 48; 60; 59 thousand with it, and 57; 60; 56 without |
-| **Both answer at once, and say that another answer follows** | Chosen. The router takes the first two that agree |
+| **Both answer at once, and say that another answer follows** | Built, and dropped. The router takes the first two that agree |
 
 The leader answers again as it applies writes to the keys, twice at most, and the follower once, when it has passed what it owed. Safety rests on none of it: the router judges each pair as before. If no agreement comes in 30 ms, it asks again, and from then on ignores such promises.
 
@@ -31,4 +31,6 @@ Three trials of 8 s, side by side, with three nodes and a router on six cores.
 | Payments at 35,000: reads asked again, thousands | 13; 19; 12 | 1; 3; 1 |
 | Payments at peak | 77; 64; 76 | 77; 63; 73 |
 
-**The guess was wrong.** I expected a round trip less for those reads. But on loopback the second request had arrived before the write was applied anyway. And the leader answered again for every unapplied write, mostly after the router had its reply, which cost 4% of the peak. It now does so only for a write that it has sent.
+**The guess was wrong.** I expected a round trip less for those reads. But on loopback the second request had arrived before the write was applied anyway. And the leader answered again for every unapplied write, mostly after the router had its reply, which cost 4% of the peak. Answering again only for a write that it has sent still raised the nodes' work on held requests from 0.6% to 3.5% of all samples, in one profile each.
+
+So the router asks again, as before. [The patch](answering-again.patch) has the last version. It may pay where routers are further from nodes than a sync takes, which was not tried.

@@ -142,6 +142,8 @@ Pipelines made a second crowd. Each connection's batch of 128 payments named the
 
 That last rule was the cause of failures. The parts lost their age, and met each other again, so 1% of such payments ran out of time, and 17% on a slow disk. The routers knew of nearly every conflict before they sent it. So a command that locks three tags or more now joins the line of any running one that has one of its keys, whatever its home, and up to 1,000 tags run together. Only one transaction of each router's thread then contends at the nodes, and it starts again whole. On the same slow disk, none failed.
 
+Threads still deadlock where many keys are equally busy, since each locks its own busiest first. [Choosing the first key of those that are about as busy](transactions.patch) showed no gain beyond the noise: 1,209 and 895 deletes a second, against 303 and 1,669. It was left out.
+
 ### The router works out the shares
 
 The home's reply first held every other tag's changes. Three copies encoded, hashed, confirmed and remembered each record, and a batch of over 27 payments was too large to remember, and needed a `Resolve`. The reply now holds the rows that the home read, which is mostly one balance, and the router runs the command again. It is trusted with `Finish` anyway.
