@@ -119,7 +119,7 @@ impl Closing {
             begun_ms: now.steady_ms,
             has_listened: false,
             listened_ms: now.steady_ms,
-            has_news: false,
+            has_news: true,
             witnesses: BTreeMap::from_iter(
                 map.charter().with_role(Role::Node).map(|it| (it, <_>::default())),
             ),

@@ -146,3 +146,15 @@ fn beats_that_queue_behind_a_gap_do_not_each_wait_for_the_same_records() {
     fed.feed_for(25_000);
     assert_eq!(fed.gaps.len(), 5);
 }
+
+#[test]
+fn a_feeder_that_no_node_has_answered_says_so_and_asks_again() {
+    let mut fed = Fed::new(3, 1);
+    fed.feed_for(1_000);
+    fed.twist = Box::new(|_| None);
+    fed.feed_for(3_000);
+    assert!(fed.feeder.stall().is_some());
+    fed.twist = Box::new(Some);
+    fed.write("k");
+    assert_eq!(fed.whole(), ["k=k"]);
+}
