@@ -134,7 +134,6 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
                 (_, Some(_)) => Err("it waits for the nodes"),
                 _ => verdict,
             };
-            own_charter.follow(feeder.router.chain());
             readiness.review(verdict, me.id, &charter, network.outbox());
         }
     }

@@ -1,6 +1,8 @@
 //! `roll` when things go wrong. The guide's tests have it go right, under load.
 
-use countersign_testkit::eventually;
+use std::process::Command;
+
+use countersign_testkit::{Cluster, Spec, eventually, program};
 use serde_json::json;
 
 use crate::guide::Reader;
@@ -37,4 +39,24 @@ fn a_roll_stops_at_the_first_trouble_and_resumes_where_it_stopped() {
 
     reader.run("kill -KILL $(cat first) && countersign can-stop n5 --within 2m && roll n5");
     reader.assert_clean();
+}
+
+#[test]
+fn an_only_feeder_is_restarted_but_an_only_router_is_not() {
+    let arguments = vec!["--feeders=1".into()];
+    let mut cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 4, arguments, ..Spec::default() });
+    let plan = |more: &[&str]| cluster.ask::<serde_json::Value>(&[&["roll", "--dry-run"], more].concat());
+    assert!(plan(&[]).unwrap_err().contains("nothing can stand in for router1"));
+    assert!(plan(&["--skip", "router1"]).unwrap()["steps"].as_array().unwrap().contains(&json!(["feeder1"])));
+
+    let called = cluster.scratch().join("called");
+    let mut roll = Command::new(program("countersign"));
+    roll.args(["roll", "feeder1", "--exec", "echo $ROLE >$CALLED", "--dir"]).arg(cluster.dir());
+    let mut roll = roll.env("CALLED", &called).spawn().unwrap();
+    eventually("the command has run", || {
+        let role = std::fs::read_to_string(&called).unwrap_or_default();
+        (role == "feeder\n").then_some(()).ok_or(role)
+    });
+    cluster.restart_with("feeder1", &[]);
+    assert!(roll.wait().unwrap().success());
 }

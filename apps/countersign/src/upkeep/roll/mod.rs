@@ -17,7 +17,7 @@ use countersign_credentials::units::parse_time;
 use countersign_net::now;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::wire::roll::{Roll, Running};
-use countersign_types::{Member, Millis, ProcessId};
+use countersign_types::{Member, Millis, ProcessId, Role};
 use serde_json::json;
 
 use self::lease::Lease;
@@ -62,12 +62,15 @@ pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Arg
     let ledger = panel.ledger()?;
     let charter = ledger.map().charter().clone();
     let skipped = skip.iter().map(|name| selection::serving(&charter, name)).collect::<Result<Vec<_>>>()?;
-    let processes = steps::ROLES.into_iter().flat_map(|role| charter.with_role(role));
-    let watched = Vec::from_iter(processes.filter(|id| !skipped.contains(id)));
+    let watched = Vec::from_iter(steps::processes(&charter).filter(|id| !skipped.contains(id)));
     let mut chosen = if only.is_empty() { watched.clone() } else { only.members(&charter)? };
     chosen.retain(|id| !skipped.contains(id));
     for &id in &chosen {
-        ensure!(watched.contains(&id), "{} is no node, approver, coordinator or router", charter.name(id));
+        ensure!(
+            watched.contains(&id),
+            "{} is no node, approver, coordinator, router or feeder",
+            charter.name(id)
+        );
     }
 
     let began_ms = if resume { resumed(&mut panel)? } else { now().unix_ms };
@@ -218,12 +221,13 @@ impl Roller {
 
     fn spawn(&self, Member { name, role, rack, address, .. }: &Member) -> Result<Child> {
         let host = address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+        let role = if *role == Role::Reader { "feeder".into() } else { word(role) };
         let mut command = Command::new("sh");
         command
             .args(["-c", &format!("trap '' INT\n{}", self.exec)])
             .stdin(Stdio::null())
             .stdout(std::io::stderr());
-        command.envs([("NAME", &name[..]), ("ROLE", &word(role)), ("RACK", rack), ("HOST", host)]);
+        command.envs([("NAME", &name[..]), ("ROLE", &role), ("RACK", rack), ("HOST", host)]);
         command.env(lease::OWN_ROLL, self.roll.id.to_string()).spawn().context("cannot start")
     }
 }

@@ -6,7 +6,13 @@ use anyhow::{Result, ensure};
 use countersign_types::{Charter, ProcessId, Role};
 
 /// Routers come last, since only their restarts close clients' connections.
-pub const ROLES: [Role; 4] = [Role::Node, Role::Approver, Role::Coordinator, Role::Router];
+const ROLES: [Role; 5] = [Role::Node, Role::Approver, Role::Coordinator, Role::Reader, Role::Router];
+
+/// The members that run all the time. Of the readers, only feeders do.
+pub fn processes(charter: &Charter) -> impl Iterator<Item = ProcessId> {
+    let members = ROLES.into_iter().flat_map(|role| charter.with_role(role));
+    members.filter(|id| charter.role(*id) != Some(Role::Reader) || charter.feeders.contains(id))
+}
 
 #[derive(Debug)]
 pub struct Step {
@@ -21,8 +27,9 @@ pub fn plan(charter: &Charter, chosen: &[ProcessId], by_rack: bool) -> Result<Ve
         let mut places = BTreeMap::new();
         for (id, member) in charter.serving().filter(|(id, it)| it.role == role && chosen.contains(id)) {
             let name = &member.name;
+            // Nodes keep their records while a feeder is away.
             ensure!(
-                charter.with_role(role).count() > 1,
+                role == Role::Reader || charter.with_role(role).count() > 1,
                 "nothing can stand in for {name}; add another, or give `--skip {name}` and restart it yourself"
             );
             let title =
