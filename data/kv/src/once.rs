@@ -159,7 +159,8 @@ mod tests {
 
     #[test]
     fn a_standby_dates_its_ids_and_lets_them_expire() {
-        let stage = Stage::Following(Followed { run: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
+        let stage =
+            Stage::Following(Followed { run: 0, begun: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
         let closed = [Closed { span: Span::default(), restore: Restore::default(), stage }];
         let (kept, clock) = (
             |since_ms| Kept { since_ms, fingerprint: 0, result: Value::Ok }.encode(),

@@ -41,7 +41,8 @@ pub struct Overtaken;
 const CHANGED: [Stage; 6] = [Clearing, Writing, Written, LOADED, Replayed, FOLLOWING];
 /// Those of them at which the keys have been cleared.
 pub const CLEARED: [Stage; 5] = [Writing, Written, LOADED, Replayed, FOLLOWING];
-const FOLLOWING: Stage = Stage::Following(Followed { run: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
+const FOLLOWING: Stage =
+    Stage::Following(Followed { run: 0, begun: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
 const WRITTEN: [Stage; 2] = [Written, Replayed];
 const FINISHED: [Option<Stage>; 4] = [Some(Written), Some(Replayed), Some(FOLLOWING), Some(Finishing)];
 

@@ -72,7 +72,7 @@ struct Astray;
 pub fn followed(run: u64, manifest: &Stored, records: u64) -> Followed {
     let hash = u64::from_le_bytes(std::array::from_fn(|index| manifest.hash.0[index]));
     let time_ms = if records < manifest.records() { manifest.opened_ms } else { manifest.closed_ms };
-    Followed { run, manifest: manifest.number, records, hash, time_ms }
+    Followed { run, begun: 0, manifest: manifest.number, records, hash, time_ms }
 }
 
 impl Command {
@@ -228,7 +228,7 @@ impl Standby<'_> {
             .archive
             .manifest(oldest.manifest)
             .await?
-            .filter(|it| followed(oldest.run, it, oldest.records) == oldest);
+            .filter(|it| followed(oldest.run, it, oldest.records) == Followed { begun: 0, ..oldest });
         let manifest = manifest.with_context(|| {
             format!(
                 "{} is not this standby's archive, or has been pruned past {}",
@@ -253,6 +253,14 @@ impl Standby<'_> {
 
     /// Every range must have all that came before the manifest.
     async fn replay(&mut self, manifest: Arc<Stored>) -> Result<Arc<Stored>> {
+        // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the
+        // manifest would open parts of its transactions.
+        let begun = manifest.number;
+        self.step(&Fold::default(), |span, stage| {
+            let is_due = span.start.is_empty() && stage.manifest.max(stage.begun) < begun;
+            (is_due && manifest.records() > 0).then_some(Followed { begun, ..stage })
+        })
+        .await?;
         let mut reading = Reading::after_backup();
         for stretch in Stretch::all_of(&manifest) {
             let mut fold = Fold::default();
@@ -282,6 +290,8 @@ impl Standby<'_> {
     ) -> Result<()> {
         let step = async |(span, from): (Span, Followed)| {
             let Some(to) = target(&span, from) else { return Ok(vec![(span, from)]) };
+            let begun = from.begun.max(to.begun);
+            let to = Followed { begun: if begun > to.manifest { begun } else { 0 }, ..to };
             let done = self
                 .closure
                 .replay_span(span, [from, to].map(Stage::Following), fold)

@@ -108,9 +108,15 @@ impl Entries {
         if !record.changes.iter().any(is_wanted) {
             return;
         }
+        let shares_ids = |group: &[u8]| match keys::tag(group) {
+            Some(tag) => self.readable.iter().any(|prefix| !prefix.within(&Span::prefixed(tag)).is_empty()),
+            None => may_read(group),
+        };
         let (fields, mut ids, mut ops) = (&mut self.fields, 0, 0);
         for change in &record.changes {
-            if let Change::Once { id, kept: Some(_), .. } = change {
+            if let Change::Once { group, id, kept: Some(_) } = change
+                && shares_ids(group)
+            {
                 ids += 1;
                 fields.push("once", if ids == 1 { String::new() } else { ids.to_string() }.as_str(), id);
             }

@@ -68,6 +68,7 @@ fn a_user_sees_a_whole_record_less_the_keys_that_it_may_not_read() {
         (&[], "{c}", ""),
         (&["{*}:hold"], "", "7-1 once p1 op1 del key1 {b}:hold"),
         (&["{*}:hold"], "{a}", ""),
+        (&["{b}:hold"], "", "7-1 op1 del key1 {b}:hold"),
         (&["{c}"], "", ""),
         (&["{c}"], "{a}", refusal),
         (&["{*}:hold"], "{b}:balance", refusal),
