@@ -151,9 +151,11 @@ impl Checker {
                 Payload::Work(ref work) if let Job::EndIds(permit) = &work.job => {
                     expiry::cutoff(permit, work.clock, copy)
                 }
-                // Its leader went by all that it had applied.
-                Payload::Work(work) if work.former.is_some() && copy.applied() < committed_before => {
-                    self.waits_for = committed_before;
+                // Its leader went by all that it had applied, which may be more than this copy knows to be committed.
+                Payload::Work(Work { former: former @ Some(_), ticket: Some(ticket), .. })
+                    if copy.applied() + 1 < index && !seals::is_rid_of(former, ticket, &copy.summary) =>
+                {
+                    self.waits_for = copy.applied() + 1;
                     break;
                 }
                 Payload::Work(ref work) => {

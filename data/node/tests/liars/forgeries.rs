@@ -189,6 +189,32 @@ fn a_write_does_not_run_again_once_its_session_is_dropped() {
     assert!(rig.log(&renumbered));
 }
 
+/// No one lies here. A copy can have an entry before it commits what its leader had, and so can its replay.
+#[test]
+fn a_renumbered_write_waits_for_the_entry_that_forgets_its_old_number() {
+    for restarts in [false, true] {
+        let mut rig = Rig::with_data();
+        let after = rig.copy().last;
+        let entries = [(1, None), (2, Some((100, 100)))].map(|(sum, former)| {
+            let action =
+                counted(&rig, Ticket { number: 200 + sum, floor: 150, ..TICKET }, former, sum as i64);
+            Entry::new(Position { index: after.index + sum, ..after }, action.to_payload().into())
+        });
+        for commit in [after.index, after.index + 2] {
+            let slice = Slice { after, entries: entries.to_vec().into(), commit, held: 0, oldest: true };
+            rig.tell(rig.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]);
+            rig.turn(|_, _, _| {});
+        }
+        assert!(rig.log(&counted(&rig, Ticket { number: 300, ..TICKET }, None, 3)));
+        if restarts {
+            rig.restart();
+        }
+        assert!(rig.copy().applied.index >= after.index + 2);
+        let sum = (rig.copy().applied.index - after.index).to_string();
+        assert_eq!(rig.disk.contents(Space::Data)[&b"n"[..]], sum);
+    }
+}
+
 #[test]
 fn a_write_does_not_run_again_under_a_new_number() {
     let mut rig = Rig::with_data();
