@@ -178,7 +178,7 @@ fn a_follower_that_promises_nothing_holds_writes_up_for_under_two_seconds() {
 /// It takes notes without its disk, so the others need not go on without it, and a liar gains nothing by starving it.
 #[test]
 fn a_follower_that_lags_costs_a_round_trip_and_is_not_left_out() {
-    let mut cluster = Cluster::new(3, 1);
+    let mut cluster = after_a_write(false);
     let [leader, other, slow] = cluster.voters();
     cluster.slow_logs.insert(slow);
     cluster.write("k");
@@ -231,6 +231,18 @@ fn followers_sync_a_write_while_its_leader_does_and_say_nothing_until_it_has() {
     cluster.slow_logs = followers.into();
     cluster.run(40);
     assert_eq!((cluster.poll_result(0), notes(&cluster)), (Some(Ok(Reply::One(Value::Ok))), 8));
+}
+
+/// In a small cluster. The clock stands still, so no timer has the leader ask for a note.
+#[test]
+fn a_write_waits_for_the_disk_of_one_follower_and_not_for_both() {
+    for (slow, result) in [(1, Some(Ok(Reply::One(Value::Ok)))), (2, None)] {
+        let mut cluster = after_a_write(true);
+        cluster.slow_logs = cluster.voters()[1..=slow].iter().copied().collect();
+        cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
+        cluster.deliver_all();
+        assert_eq!(cluster.poll_result(0), result);
+    }
 }
 
 #[test]

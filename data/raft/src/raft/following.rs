@@ -154,7 +154,18 @@ impl<C: Change> Raft<C> {
                 .for_each(|it| (it.promised, it.overruled) = (it.promised.max(index), 0));
             if self.promises_early() {
                 self.promise_followers(link, false, env, out);
+                self.promise_leader(link, out);
             }
+        }
+    }
+
+    /// An acknowledgment is its promise to the leader. But if its disk is slower than the leader's, it promises now, so that
+    /// the write waits only for the quicker follower's sync. An entry that did not come early is not worth the packet.
+    #[inline]
+    fn promise_leader(&self, link: Link, out: &mut Vec<Output>) {
+        let Accounts { leader, synced, early, .. } = self.state.accounts;
+        if let Some(leader) = leader.filter(|_| (synced + 1..=early).contains(&link.at.index)) {
+            self.state.send(leader, RaftMessage::Promise(Promise { link, is_synced: false }), out);
         }
     }
 
