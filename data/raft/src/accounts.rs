@@ -189,6 +189,19 @@ impl Account {
         }
     }
 
+    /// Whether the two have met, and nothing that it has said is still open. That is so for nearly every write.
+    #[inline]
+    pub fn is_square(&self) -> bool {
+        let Self { is_met, is_excused, is_gone, early, witness, recalled, debt, .. } = self;
+        is_met
+            & !is_excused
+            & !is_gone
+            & early.is_none()
+            & witness.is_none()
+            & recalled.is_none()
+            & debt.is_none()
+    }
+
     /// Takes a promise of the present term.
     #[inline]
     pub fn take_promise(&mut self, link: Link, is_synced: bool, log: &Log) {

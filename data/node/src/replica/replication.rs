@@ -32,7 +32,8 @@ impl Replica {
     pub fn handle_usual(&mut self, sender: (Seat, Term), body: &Usual, turn: &mut Turn) {
         match *body {
             Usual::Append(ref slice)
-                if !self.books.is_awaited && self.state.raft.is_word_of_sync(sender, slice) =>
+                if !(self.books.is_awaited && self.rest.is_some())
+                    && self.state.raft.is_word_of_sync(sender, slice) =>
             {
                 self.state.raft.append(sender, slice, |_, _| Verdict::Refuse, turn.env, &mut turn.out.raft);
             }

@@ -83,25 +83,12 @@ impl<C: Change> Raft<C> {
     pub fn review(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         let wanted = loop {
             self.review_members(env);
-            let State { accounts, log, commit, heard_commit, term, .. } = &mut self.state;
-            for account in &mut accounts.others {
-                account.catch_up(accounts.passed.at, commit.index, log);
-                account.is_excused = !account.is_met && env.is_out(account.seat.node);
-                // A node that said so by mistake and then failed could never take it back.
-                account.is_gone = account.is_gone && !env.is_out(account.seat.node);
-                // A copy passes, or asks for a note of, only what a quorum has synced. Two copies must not keep each other
-                // asking for what a liar told them in an earlier term.
-                let links = account.debt.iter().filter(|_| account.is_voter).flat_map(|debt| {
-                    [Some(&debt.passed), Some(&debt.link).filter(|it| it.at.term == *term)]
-                        .into_iter()
-                        .flatten()
-                });
-                *heard_commit = links
-                    .filter(|link| log.holds_link(link))
-                    .fold(*heard_commit, |most, link| most.max(link.at.index));
+            let is_plain = self.state.accounts.others.iter().all(Account::is_square);
+            if !is_plain {
+                self.catch_up_accounts(env);
             }
             let (committed, wanted) = self.quorum_has();
-            let is_sure = self.may_answer();
+            let is_sure = is_plain || self.may_answer();
             let passable = self.state.accounts.passable(wanted);
             if is_sure && passable > self.state.accounts.passed.at.index {
                 let accounted = self.accounted_through(passable, env);
@@ -124,6 +111,26 @@ impl<C: Change> Raft<C> {
             }
         };
         self.ask(wanted, env, out);
+    }
+
+    /// Compares what the other copies have said with a log that may have grown since.
+    #[inline(never)]
+    fn catch_up_accounts(&mut self, env: &dyn Environment) {
+        let State { accounts, log, commit, heard_commit, term, .. } = &mut self.state;
+        for account in &mut accounts.others {
+            account.catch_up(accounts.passed.at, commit.index, log);
+            account.is_excused = !account.is_met && env.is_out(account.seat.node);
+            // A node that said so by mistake and then failed could never take it back.
+            account.is_gone = account.is_gone && !env.is_out(account.seat.node);
+            // A copy passes, or asks for a note of, only what a quorum has synced. Two copies must not keep each other
+            // asking for what a liar told them in an earlier term.
+            let links = account.debt.iter().filter(|_| account.is_voter).flat_map(|debt| {
+                [Some(&debt.passed), Some(&debt.link).filter(|it| it.at.term == *term)].into_iter().flatten()
+            });
+            *heard_commit = links
+                .filter(|link| log.holds_link(link))
+                .fold(*heard_commit, |most, link| most.max(link.at.index));
+        }
     }
 
     /// How far the log is committed by Raft's own rules, and how far a quorum has it on disk. Both are on others' word.
@@ -309,9 +316,18 @@ impl<C: Change> Raft<C> {
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
+        // Most promises come before the sync or the acknowledgment for which the copy waits as well.
+        let State { accounts, heard_commit, commit, .. } = &self.state;
+        let is_ahead = term == self.state.term
+            && self.passed() > 0
+            && accounts.awaited.is_none()
+            && accounts.due_at.is_none()
+            && *heard_commit <= commit.index;
         if self.observe_term(term, env) {
             self.take_promise(from, promise);
-            self.review(env, out);
+            if !is_ahead {
+                self.review(env, out);
+            }
         }
     }
 
