@@ -24,7 +24,7 @@ Two details keep the gain. A follower asks for no second sync when the `Append` 
 ## When
 
 It takes eight notes for six. On cold links each would be a packet, and packets limit a large cluster. So it is meant for up to 24 members, and for three voters with no change under way.
-**It is still off,** until every test on real processes has been run with it.
+It was off at first, until every test on real processes had been run with it.
 **That bound is a guess.** Only three nodes were measured. Going by each link's load would be better.
 
 ## What it gains by itself
@@ -46,3 +46,32 @@ It buys time with about 8% more CPU for a write. A load that only lacks cores ga
 Two of those 12,000 stay stopped after the liar is revoked. In both, both honest copies have restarted, and no entry came early, so that test checks safety only.
 
 The scenarios run without it, as a large cluster does, but for one. Several of them withhold or forge entries by looking for an `Append`. With it on, 449 of 458 passed unchanged. Three of the others count notes or withhold entries, as was confirmed, and the rest look alike.
+
+## Turned on
+
+It is now on for up to 24 nodes, and every fault test and drill has passed with it. Three in four of the simulator's seeds use it, and so do the scenarios.
+The simulator's liar calls early entries synced or committed, withholds them, or sends them in another order. Seven scenarios had looked only for an `Append`, or counted notes. None had met a fault of the product.
+The two stopped seeds are an expected failure now, and a third would fail the test.
+
+| Three nodes, without and with | Writes a second from 512 in flight | Median, ms |
+|---|---|---|
+| On a disk, one run | 87,000; 96,000 | 5.3; 4.9 |
+| In memory, medians of three | 109,000; 117,000 | |
+
+**It did not become the only path.** The `Append` with entries is still needed for any follower that is behind, for five voters and during a move, so no code would go. And it did not help 30 nodes, in one run with data in memory:
+
+| Operations a second | Writes' p99 without and with, ms | µs an operation |
+|---|---|---|
+| 10,000 | 3.7; 2.8 | 474; 541 |
+| 20,000 | 10.3; 9.6 | 404; 400 |
+| 30,000 | 27; 25 | 293; 294 |
+
+Real disks would gain a sync there too. But packets limit 450 nodes, and these would be a twelfth more, so the bound stays.
+
+## The slower follower
+
+A follower's acknowledgment was its only promise to the leader. So a write waited for the slowest of three syncs, or for 10 ms and a tick until the leader asked for a note.
+A follower that hears the leader's word before its own sync has ended now promises the leader too. It was bound from that moment anyway, and a promise counts toward no majority.
+
+In single runs of 3 s on one shared disk, the median write went from 4.9 to 4.6 ms, from 6.0 to 5.0, from 6.1 to 5.4, and once from 6.6 to 7.7. The note costs up to 3% of the loops' CPU. Those runs prove little.
+We kept it for the case that a scenario shows: one follower's stalled disk no longer holds a write up at all.
