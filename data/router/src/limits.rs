@@ -27,7 +27,7 @@ pub const OPINION_MS: Millis = 30;
 pub const MAX_OPINION_MS: Millis = 600;
 /// Two copies answer at different moments, so a write can come between them. They are asked this many times in all.
 pub const READ_TRIES: u8 = 4;
-/// A read takes a confirmation of any of its last so many attempts, which is more than it makes within a client's patience.
+/// A read takes a confirmation of any of its last so many attempts. A false confirmation costs a MAC for each.
 pub const KEPT_CHALLENGES: usize = 32;
 /// A node that is being sent reads is asked for a new lease this long before the last ends. So a busy link needs no
 /// packet for leases alone.

@@ -10,7 +10,7 @@ use countersign_types::wire::client::{Outcome, Stamped, Wanted};
 use countersign_types::{Now, ProcessId};
 
 use crate::Router;
-use crate::limits::{EXTRA_TAGS, MAX_HOPS};
+use crate::limits::{EXTRA_TAGS, KEPT_CHALLENGES, MAX_HOPS};
 use crate::stamps;
 use crate::table::Stage;
 use crate::tally::least_followers;
@@ -64,6 +64,11 @@ impl Router {
             return self.settle(now, number, leader, reply);
         }
         self.counters.answers_refused += 1;
+        // It may fit an attempt that has been forgotten. With a voter down, no read succeeds without this follower.
+        if pending.challenges.len() == KEPT_CHALLENGES {
+            pending.challenges.drain(..KEPT_CHALLENGES / 2);
+            spoiled = None;
+        }
         let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));
         // A follower that lags behind a change of keys can spoil the confirmation for a read, but takes no such write.
         // One that it took before the change keeps the confirmation that it had then.

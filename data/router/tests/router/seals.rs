@@ -60,6 +60,30 @@ fn a_read_takes_no_confirmation_from_before_it_was_sent() {
     assert_eq!(rig.results(), []);
 }
 
+/// The leader logs the read, and refuses its retries while the range has no quorum.
+#[test]
+fn a_follower_is_not_left_out_for_confirming_an_attempt_that_the_router_has_forgotten() {
+    let mut rig = Rig::new();
+    rig.submit(get("a"));
+    let ([leader, second, _], (_, number)) = (rig.voters("a"), rig.only_request());
+    let first = Outcome::Done(ONE, [rig.confirmation(second, number, &ONE)][..].into());
+    rig.respond(leader, number, Outcome::NotLeader(None));
+    let mut wanted = Vec::new();
+    for tick in 0..120 {
+        if tick == 100 {
+            assert!(wanted.len() > 32, "it has made only {} attempts", wanted.len());
+            rig.respond(leader, number, first.clone());
+            wanted.clear();
+        }
+        rig.wait(20);
+        for batch in rig.sent() {
+            wanted.extend(batch.requests.iter().map(|request| request.wanted));
+            rig.respond(batch.to, number, Outcome::NotLeader((batch.to != leader).then_some(leader)));
+        }
+    }
+    assert!(!wanted.is_empty() && wanted.iter().all(|it| *it == Wanted::Agreed), "{wanted:?}");
+}
+
 #[test]
 fn a_follower_whose_confirmation_does_not_fit_is_left_out_of_the_next_attempt() {
     let mut rig = Rig::new();
