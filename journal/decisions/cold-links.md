@@ -1,6 +1,6 @@
 # Cold links: rounds and gaps, tried again
 
-> **Speed and scale.** Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. Both targets are missed.
+> **Speed and scale.** Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. The gap is back for large clusters. Both targets are missed.
 
 **Problem.** An operation that travels alone costs 20 to 30 times a batched one. We wanted twice the last release's rate within 10 ms on 30 nodes with 1,200 copies each, and 2 packets an operation at full size, where it sent 2.9.
 
@@ -59,3 +59,18 @@ With three nodes on a machine, such a link would carry 81 messages a second at f
 ## What bounds it
 
 In one disturbed profile, sending took about a fifth of the busy time and receiving a twentieth, and the rest was flat: no function of ours passed 1%. Each of about seven packets costs about 50 µs in all, and we infer that cold caches are most of that. Fewer and larger processes would warm both the links and the caches: a tenth of the routers' threads makes their links ten times as busy. Next we would let a router's threads share their links.
+
+## The gap on 450 nodes
+
+Separate machines said yes again, so the gap is back, for routers with more than 48 links. It now goes by the round trip of a probe, which it does not lengthen. It allows a millisecond for each ten further links, up to 40.
+[A patch](cold-links.patch) let us switch it every few seconds under 1.5 million operations a second, three times over in each of [three runs](../measurements/450-nodes-again.md).
+
+| Gap | Packets an operation: run A | Run B | Run C, with 48 routers | Millions served in B | Routers' bare round trip in C, ms |
+|---|---|---|---|---|---|
+| None | 4.1, 4.8, 3.8 | 4.3, 3.8, 4.1 | 4.3, 4.4, 4.2 | 1.15, 1.30, 1.20 | 51, 56, 53 |
+| One round trip, up to 20 ms | 3.3, 3.3, 3.9 | 2.9, 3.0, 3.1 | 3.5, 3.9, 3.5 | 1.43, 1.38, 1.39 | 34, 28, 28 |
+| The same on nodes too | 3.2, 2.9, 3.7 | | | | |
+| **Two, up to 40 ms** (kept) | 2.6, 2.6, 3.1 | 2.6, 2.6, 2.8 | 3.1, 3.4, 3.1 | 1.49, 1.49, 1.40 | 17, 15, 19 |
+
+Queues outlasted each switch, so clients' latencies cannot be told apart. On nodes it saved little, and a write would wait for it three more times. On a network with room it costs a busy link's request up to two round trips, and nothing if those take under a millisecond. That cost is unmeasured.
+About 1.8 packets an operation remain between nodes, by our estimate, so the target of 2 needs [fewer partners](fewer-partners.md).

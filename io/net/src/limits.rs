@@ -41,6 +41,21 @@ pub const SWEEP_EVERY_MS: Millis = 100;
 /// The least time between two warnings, so that a stranger cannot fill the log.
 pub const WARNINGS: Rate = Rate { per_s: 1, burst: 1 };
 
+// The gap between two writes to one link.
+
+/// With up to this many peers there is none. Each few more allow a millisecond, which holds a loop to some 12,000 packets a
+/// second. Below that, waiting would cost more time than it saves.
+pub const FEW_LINKS: usize = 48;
+pub const LINKS_PER_GAP_MS: usize = 10;
+/// On 450 nodes whose network was full, two served more requests than one.
+pub const GAP_ROUND_TRIPS: Millis = 2;
+/// A lease is renewed 75 ms before its end, and the request and its answer should fit in that.
+pub const MOST_GAP_MS: Millis = 40;
+/// A link with this much to send gains nothing by waiting for more.
+pub const GATHERED_BYTES: usize = 16 << 10;
+/// One write in this many carries a probe, whose answer times the round trip.
+pub const WRITES_PER_TIMING: u32 = 64;
+
 // One key's share of the loop's time, in microseconds.
 
 /// What a key may spend in one turn, apart from the message that takes it over.

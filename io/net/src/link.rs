@@ -13,6 +13,7 @@ use crate::LinkError;
 use crate::frame::{self, Incoming, Outgoing};
 use crate::greeting::{Greeting, Stamp};
 use crate::limits::{ANSWER_WITHIN_MS, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
+use crate::links::Spaced;
 use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,7 @@ pub(crate) struct Link {
     /// Whether the link is already listed for reading, and for writing.
     pub listed_to_read: bool,
     pub listed_to_write: bool,
+    pub spaced: Spaced,
     pub owes_answer: bool,
     /// Its process may have been succeeded.
     pub wants_probe: bool,
@@ -87,6 +89,7 @@ impl Link {
             incoming: Incoming::default(),
             listed_to_read: false,
             listed_to_write: false,
+            spaced: Spaced::default(),
             owes_answer: false,
             wants_probe: false,
             counted_bytes: 0,

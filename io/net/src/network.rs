@@ -203,8 +203,9 @@ impl Network {
         self.links.end_turn(steady_ms);
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = self.accepting || unsent || self.links.is_busy();
-        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(steady_ms) };
-        let mut wait = max_wait.min(Duration::from_millis(until_tick));
+        let due_ms = self.next_tick.min(self.links.spacing.next_due_ms());
+        let until_due = if busy { 0 } else { due_ms.saturating_sub(steady_ms) };
+        let mut wait = max_wait.min(Duration::from_millis(until_due));
         // A wake-up and a system call each cost more than the request that they bring, so a busy loop lets some gather.
         self.gap = TURNS.gap(self.gap, std::mem::take(&mut self.reads));
         let pause = (self.began + self.gap).saturating_duration_since(ended).min(wait);
@@ -247,7 +248,7 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.links.write();
+        self.links.write_last();
     }
 }
 

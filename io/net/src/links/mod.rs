@@ -7,6 +7,7 @@
 mod accounts;
 mod opening;
 mod rivals;
+mod spacing;
 mod traffic;
 
 use std::collections::VecDeque;
@@ -24,6 +25,8 @@ use mio::{Registry, Waker};
 use slab::Slab;
 
 use self::accounts::{Account, Stopwatch};
+pub(crate) use self::spacing::Spaced;
+use self::spacing::Spacing;
 use crate::greeting::{self, Stamp};
 use crate::limits::*;
 use crate::link::{Link, Stage};
@@ -98,6 +101,7 @@ pub(crate) struct Links {
     to_dial: VecDeque<Slot>,
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
+    pub spacing: Spacing,
     /// Links with something to read, whose keys have spent their shares.
     deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
@@ -151,6 +155,7 @@ impl Links {
             to_dial: VecDeque::new(),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
+            spacing: Spacing::default(),
             deferred: Vec::new(),
             lost: Vec::new(),
             plain: Vec::new(),
@@ -201,6 +206,7 @@ impl Links {
         let Some(to) = link.peer.filter(|_| link.outgoing.has_room(message.lane())) else { return };
         match link.outgoing.push(protocol, message) {
             Ok(bytes) => {
+                link.spaced.note_queued(message);
                 let now = self.steady_ms;
                 self.account(to.id).charge_for_sending(now, bytes);
                 self.list_to_write(slot);
@@ -262,6 +268,8 @@ impl Links {
 
     /// Acts on deadlines, and keeps the memory of all links within its bound.
     pub fn sweep(&mut self) {
+        // A node's answers already come in the router's lots, and its links to other nodes are too cold to gather.
+        self.spacing.sweep(if self.listens { 0 } else { self.routes.len() });
         self.spare_descriptors = descriptors::spare_beyond(self.needed_descriptors);
         let now = self.now;
         let is_due = |link: &Link| link.deadline.map_or(link.is_idle_guest(now), |deadline| now >= deadline);

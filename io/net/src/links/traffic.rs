@@ -197,7 +197,7 @@ impl Links {
                     deliver(from, Input::Event(LinkEvent::Refused(breach)));
                 }
                 (Some(Frame::Probe), _) => link.owes_answer = true,
-                (Some(Frame::Answer), _) => {}
+                (Some(Frame::Answer), _) => self.spacing.note_answer(link, self.steady_ms),
                 _ => break,
             }
             if rest.is_empty() || Instant::now() >= deadline {
@@ -208,12 +208,24 @@ impl Links {
         Ok(bytes)
     }
 
+    /// Sends what is queued, without waiting for any link's gap to end.
+    pub fn write_last(&mut self) {
+        self.steady_ms += MOST_GAP_MS;
+        self.write();
+    }
+
     /// Sends what is queued. Unless it is more than a burst, each link makes one system call.
     pub fn write(&mut self) {
+        while let Some(slot) = self.spacing.pop_due(&mut self.table, self.steady_ms) {
+            self.list_to_write(slot);
+        }
         for _ in 0..self.to_write.len() {
             let Some(slot) = self.to_write.pop_front() else { break };
             let Some(link) = self.table.get_mut(slot) else { continue };
             link.listed_to_write = false;
+            if !self.spacing.admits(slot, link, self.steady_ms) {
+                continue;
+            }
             let mut outcome = link.write(self.now);
             for _ in 1..BURSTS_PER_TURN {
                 if outcome.is_err() || !link.can_write() {

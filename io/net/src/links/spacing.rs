@@ -1,0 +1,145 @@
+//! Keeps the writes to each link two round trips apart, in a router that is busy with hundreds of links.
+//!
+//! Each message would otherwise have a packet to itself, which costs both ends and the network far more than the message
+//! does. The round trip grows when any of those is full, and so the gap grows just when fewer packets help. An idle link is
+//! never held up. `journal/decisions/cold-links.md` has the figures.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::{Message, Millis};
+
+use super::Slot;
+use crate::limits::*;
+use crate::link::Link;
+
+/// What one link keeps for it, by the steady clock.
+#[derive(Default)]
+pub(crate) struct Spaced {
+    written_ms: Millis,
+    is_waiting: bool,
+    timed_since_ms: Option<Millis>,
+}
+
+impl Spaced {
+    /// The whole cluster's writes wait while a snapshot's moment is fixed, so those messages do not.
+    #[inline]
+    pub fn note_queued(&mut self, message: &Message) {
+        if matches!(message, Message::Client(ClientMessage::CutRequest(..))) {
+            self.written_ms = 0;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Spacing {
+    /// A running median, so that a few slow peers do not move it.
+    round_trip_ms: Millis,
+    is_timed_lately: bool,
+    most_gap_ms: Millis,
+    writes: u32,
+    waiting: BinaryHeap<Reverse<(Millis, Slot)>>,
+}
+
+impl Spacing {
+    /// A process that writes too little to time a round trip between two sweeps has nothing to save.
+    pub fn sweep(&mut self, links: usize) {
+        self.most_gap_ms = MOST_GAP_MS.min((links.saturating_sub(FEW_LINKS) / LINKS_PER_GAP_MS) as Millis);
+        if !std::mem::take(&mut self.is_timed_lately) {
+            self.round_trip_ms /= 2;
+        }
+    }
+
+    /// Whether the link may write now. If not, [`Self::pop_due`] gives its slot later.
+    pub fn admits(&mut self, slot: Slot, link: &mut Link, now_ms: Millis) -> bool {
+        if self.most_gap_ms == 0 || !link.is_open() {
+            return true;
+        }
+        let due_ms = link.spaced.written_ms + self.most_gap_ms.min(GAP_ROUND_TRIPS * self.round_trip_ms);
+        if now_ms < due_ms && (1..GATHERED_BYTES).contains(&link.outgoing.held_bytes()) {
+            if !std::mem::replace(&mut link.spaced.is_waiting, true) {
+                self.waiting.push(Reverse((due_ms, slot)));
+            }
+            return false;
+        }
+        (link.spaced.written_ms, link.spaced.is_waiting) = (now_ms, false);
+        self.writes = self.writes.wrapping_add(1);
+        if self.writes.is_multiple_of(WRITES_PER_TIMING) && link.deadline.is_none() {
+            link.wants_probe = true;
+            link.spaced.timed_since_ms.get_or_insert(now_ms);
+        }
+        true
+    }
+
+    pub fn note_answer(&mut self, link: &mut Link, now_ms: Millis) {
+        if let Some(since_ms) = link.spaced.timed_since_ms.take() {
+            let (usual_ms, step_ms) = (self.round_trip_ms, 1 + self.round_trip_ms / 16);
+            self.round_trip_ms =
+                (now_ms - since_ms).clamp(usual_ms.saturating_sub(step_ms), usual_ms + step_ms);
+            self.is_timed_lately = true;
+        }
+    }
+
+    pub fn next_due_ms(&self) -> Millis {
+        self.waiting.peek().map_or(Millis::MAX, |&Reverse((due_ms, _))| due_ms)
+    }
+
+    pub fn pop_due(&mut self, links: &mut slab::Slab<Link>, now_ms: Millis) -> Option<Slot> {
+        while self.next_due_ms() <= now_ms {
+            let Reverse((_, slot)) = self.waiting.pop()?;
+            if links.get_mut(slot).is_some_and(|link| std::mem::take(&mut link.spaced.is_waiting)) {
+                return Some(slot);
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::wire::Protocol;
+    use countersign_types::wire::chain::ChainMessage;
+
+    use super::*;
+    use crate::link::Stage;
+
+    /// The longest wait and the packets in the last of ten seconds, for 100 links that each get a message this often.
+    fn outcome(links: usize, round_trip_ms: Millis, every_ms: Millis) -> (Millis, u64) {
+        let mut table: slab::Slab<_> = (0..100).map(|slot| (slot, Link::new(Stage::Open, 0))).collect();
+        let (mut spacing, mut queued, mut last) = (Spacing::default(), [None; 100], (0, 0));
+        for now_ms in 0..10_000 {
+            (now_ms % SWEEP_EVERY_MS == 0).then(|| spacing.sweep(links));
+            let mut due = Vec::from_iter(std::iter::from_fn(|| spacing.pop_due(&mut table, now_ms)));
+            for (slot, link) in &mut table {
+                link.hear(now_ms);
+                if link.spaced.timed_since_ms.is_some_and(|ms| now_ms >= ms + round_trip_ms) {
+                    spacing.note_answer(link, now_ms);
+                }
+                if now_ms % every_ms == 0 {
+                    link.outgoing.push(Protocol::NEWEST, &ChainMessage::Fetch { after: 0 }.into()).unwrap();
+                    queued[slot].get_or_insert(now_ms);
+                    due.push(slot);
+                }
+            }
+            for slot in due {
+                if let Some(since_ms) =
+                    queued[slot].take_if(|_| spacing.admits(slot, &mut table[slot], now_ms))
+                {
+                    table[slot].outgoing = Default::default();
+                    last = if now_ms < 9_000 { (0, 0) } else { (last.0.max(now_ms - since_ms), last.1 + 1) };
+                }
+            }
+        }
+        last
+    }
+
+    #[test]
+    fn messages_share_packets_only_among_many_busy_links() {
+        assert!(matches!(outcome(450, 5, 2), (..10, 10_000)));
+        assert!(matches!(outcome(450, 500, 2), (..40, 2_500)));
+        assert_eq!(outcome(450, 5, 10), (0, 10_000), "links that are seldom used");
+        assert_eq!(outcome(450, 0, 2), (0, 50_000), "a quick network");
+        assert_eq!(outcome(30, 10, 2), (0, 50_000), "a small cluster");
+    }
+}
