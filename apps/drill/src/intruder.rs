@@ -39,9 +39,10 @@ pub struct Impostor {
     pub notes: Vec<(ProcessId, Note)>,
 }
 
-pub fn pong(nonce: u64, head: Head) -> HealthMessage {
+pub fn pong(nonce: u64, sent_ms: Option<u64>, head: Head) -> HealthMessage {
     let isolation = Default::default();
     HealthMessage::Pong {
+        sent_ms,
         nonce,
         head,
         healthy: true,
@@ -57,8 +58,8 @@ impl Impostor {
     pub fn turn(&mut self, head: Head) {
         for (from, message) in self.voice.turn(Duration::ZERO) {
             match message {
-                Message::Health(HealthMessage::Ping { nonce, .. }) => {
-                    self.voice.send(from, pong(nonce, head))
+                Message::Health(HealthMessage::Ping { nonce, sent_ms, .. }) => {
+                    self.voice.send(from, pong(nonce, sent_ms, head))
                 }
                 Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
                     self.notes.extend(notes.iter().map(|note| (from, note)));
@@ -83,7 +84,7 @@ impl Rig<'_> {
         let mut voice = Voice::posing(self.identity(node)?, self.charter())?;
         // Each link that this opens displaces the stopped process's.
         for other in self.live_nodes().into_iter().filter(|&other| other != node) {
-            voice.send(other, HealthMessage::Ping { nonce: 0, head: self.head() });
+            voice.send(other, HealthMessage::Ping { nonce: 0, sent_ms: None, head: self.head() });
         }
         self.impostor = Some(Impostor { voice, notes: Vec::new() });
         Ok(())
@@ -156,7 +157,11 @@ impl Rig<'_> {
         let asker = Seat { node: self.stranger_to(shape)?, ..copy };
         self.until("a copy answers", |rig| {
             // This has the copy's node record the asker's start, if the two have never met.
-            rig.send(asker.node, &[copy.node], HealthMessage::Ping { nonce: 0, head: rig.head() })?;
+            rig.send(
+                asker.node,
+                &[copy.node],
+                HealthMessage::Ping { nonce: 0, sent_ms: None, head: rig.head() },
+            )?;
             let asked = u64::from_le_bytes(random());
             let question =
                 rig.note(shape.range, asker, copy, 0, Body::Raft(RaftMessage::AskStatus { nonce: asked }))?;

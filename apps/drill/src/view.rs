@@ -91,7 +91,9 @@ impl View {
     /// Asks nodes for their heads. The ping names the genesis, which tells them nothing.
     pub fn ping(&mut self, nodes: &[ProcessId]) {
         let (nonce, head) = (self.next_query(), Head { height: 0, hash: self.ledger.map().cluster() });
-        nodes.iter().for_each(|&node| self.voice.send(node, HealthMessage::Ping { nonce, head }));
+        nodes
+            .iter()
+            .for_each(|&node| self.voice.send(node, HealthMessage::Ping { nonce, sent_ms: None, head }));
     }
 
     fn next_query(&mut self) -> u64 {

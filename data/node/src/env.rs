@@ -301,7 +301,8 @@ impl Environment for Env {
     fn timeout(&self, timer: Timer) -> Millis {
         let usual_ms = timer.usual_ms();
         match timer {
-            Timer::Resend | Timer::Late | Timer::Unanswered | Timer::Odds => self.peers.patience(usual_ms),
+            Timer::Late => self.peers.short_patience(usual_ms),
+            Timer::Resend | Timer::Unanswered | Timer::Odds => self.peers.patience(usual_ms),
             Timer::Question => self.peers.patience(usual_ms * self.peers.thinning()),
             // With hundreds of partners a notice has its packets to itself, and would double those of a write.
             Timer::Notice => usual_ms * self.peers.thinning().pow(2),

@@ -1,6 +1,6 @@
 //! Which voter should lead. Ranges spread leadership by themselves, and the coordinator names no leader.
 
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
 use countersign_types::order::Seat;
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
@@ -48,11 +48,13 @@ pub struct Leadership {
     elected_at: Millis,
     /// When it last tried to hand over, and how often. It still leads, so all have failed or are under way.
     attempts: Option<(Millis, u32)>,
+    /// An entry that has yet to commit, and when it was first seen waiting.
+    awaited: Option<(Index, Millis)>,
 }
 
 impl Leadership {
     pub fn new(now: Millis) -> Self {
-        Self { elected_at: now, attempts: None }
+        Self { elected_at: now, attempts: None, awaited: None }
     }
 
     /// A leader without a quorum steps down. A voter that still hears it would refuse every other candidate.
@@ -64,6 +66,31 @@ impl Leadership {
         }
         out.need(Duty::Tick);
         !copy.latest().is_quorum(|node| env.silent_for(node) < STEADY_MS)
+    }
+
+    /// The voter that should take over at once, because another holds this leader up. To be called at every tick.
+    ///
+    /// A voter behind a slow link leaves the leader out, and the leader must then wait for it at every entry. An ordinary
+    /// handover would wait too. A voter that has the entry is likely to reach them both.
+    pub fn rescuer(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Option<Seat> {
+        let (raft, shape, now) = (&copy.raft, copy.latest(), env.now());
+        self.awaited.take_if(|(index, _)| *index <= raft.commit().index);
+        if raft.log().last().index == raft.commit().index || !raft.hears_majority(env) {
+            self.awaited = None;
+            return None;
+        }
+        out.need(Duty::TickLater);
+        let (index, since) = *self.awaited.get_or_insert((raft.log().last().index, now));
+        let holds = |node| node == env.me || raft.follower_holds(node, index);
+        let holds_up = |seat: &Seat| !holds(seat.node) && !env.is_out(seat.node);
+        if now - since < env.peers.patience(HELD_UP_MS)
+            || !shape.is_quorum(holds)
+            || !shape.voters.iter().any(holds_up)
+        {
+            return None;
+        }
+        self.awaited = None;
+        shape.seat_of(shape.succession().find(|&node| node != env.me && holds(node) && env.hears(node))?)
     }
 
     /// The voter that should lead instead of this copy, if there is one that could.

@@ -197,8 +197,16 @@ pub const ROUTINE_PING_MS: Millis = 25;
 pub const ROUTINE_PINGS_AT_ONCE: u64 = 8;
 /// Past this many partners, routine pings are too far apart to be what finds a failure, so they thin out further.
 pub const MANY_PARTNERS: u64 = 128;
-/// Timeouts stretch with that up to about 450 nodes. Any more, and a failover would outlast the requests that wait for it.
-pub const MOST_PATIENT_THINNING: u64 = 4;
+/// Timeouts stretch with that by no more than this, or a failover would outlast the requests that wait for it.
+pub const MOST_CROWD_MS: Millis = 240;
+/// One peer's answers move the medians at most once in this part of the time between its routine pings. So a third of the
+/// peers cannot outweigh the rest, and one liar among so many partners has little effect.
+pub const SAMPLE_SPACING_PERCENT: Millis = 67;
+pub const MEDIAN_PARTNERS: usize = 8;
+/// An answer to an older ping is ignored. A full network brings a steady stream of those, and serves no request in time.
+pub const STALE_ANSWER_MS: Millis = 1000;
+/// A median round trip this long comes of queues, and not of the distance between sites.
+pub const FULL_NETWORK_MS: Millis = 150;
 /// Pings of every kind. When a whole cluster is overloaded every peer seems silent, and probing them all would
 /// keep it overloaded for good.
 pub const PINGS: Rate = Rate { per_s: 125, burst: 512 };
@@ -243,6 +251,9 @@ pub const CONTROL_PINGS: usize = 3;
 /// A node that has failed itself puts a silent peer out after this long, even if no approver has missed that peer. It is
 /// longer than a peer takes to dial again and be heard.
 pub const OWN_FAILURE_MS: Millis = 5000;
+/// The same while it sits out, when its own network may hold an answer up for this long. A sound peer that it had left out
+/// would have to wait for it in turn.
+pub const SITTING_OUT_WAIT_MS: Millis = 15_000;
 /// A peer that has ignored a copy's questions stays out for this long after the copy last said so.
 pub const IGNORING_MS: Millis = 1000;
 /// A node that is stopping waits at most this long for its peers to go on without it.
@@ -268,6 +279,8 @@ pub const RELAPSE_MEMORY_MS: Millis = 600_000;
 pub const UNREACHED_COST_MS: Millis = 30;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
 pub const STEADY_MS: Millis = 1000;
+/// A leader gives up if one voter has held up an entry for this long. A silent voter is left out in under half of that.
+pub const HELD_UP_MS: Millis = 1000;
 /// Each attempt pauses writes, so one that only evens out the load rests longer after each failure.
 pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * STEADY_MS };
 

@@ -82,7 +82,7 @@ impl Machine for Node {
             ) => {
                 // The router then asks others first.
                 if env.local.isolation.on_probation {
-                    self.heartbeats.pong(from, 0, env, &mut services.outgoing.out);
+                    self.heartbeats.pong(from, (0, None), env, &mut services.outgoing.out);
                 }
                 self.note_head(from, head);
                 self.server.handle(&mut self.executor, from, (session, challenge), &requests);

@@ -320,9 +320,19 @@ impl Leader {
             && state.commit.index == last
             && self.matched(to.node) == last
         {
-            self.transfer = Some(Transfer { to, until: env.deadline(Timer::Transfer), is_sent: true });
-            state.send(to, RaftMessage::TimeoutNow, out);
+            self.end_transfer(state, to, env, out);
         }
+    }
+
+    pub fn end_transfer<C: Change>(
+        &mut self,
+        state: &State<C>,
+        to: Seat,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        self.transfer = Some(Transfer { to, until: env.deadline(Timer::Transfer), is_sent: true });
+        state.send(to, RaftMessage::TimeoutNow, out);
     }
 
     /// It goes by what the followers lack. Those that cannot be heard are left until they can be.

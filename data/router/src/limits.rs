@@ -97,6 +97,8 @@ pub const PING_TICKS: u32 = ticks(60);
 pub const DOWN_TICKS: u32 = ticks(280);
 /// When nodes in general are slow to show life, that grows by four times their usual silence, up to this much.
 pub const MAX_DOWN_STRETCH_TICKS: u32 = ticks(720);
+/// A node whose answers trail others' by this much is down too. A write there would hardly meet its deadline.
+pub const FAR_BEHIND_MS: Millis = 1_200;
 /// After this long, a down node or a leaderless range is asked less often.
 pub const EAGER_TICKS: u32 = ticks(3_000);
 pub const SLOW_PING_TICKS: u32 = ticks(500);

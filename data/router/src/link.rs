@@ -177,6 +177,8 @@ pub struct Links {
     all: Vec<Link>,
     /// Tracks the median of the silences that nodes have broken, so that a few slow nodes do not move it.
     usual_silent_ticks: u32,
+    /// When it sent the newest ping or request for a lease that any node has answered.
+    answered_ms: Millis,
 }
 
 impl Links {
@@ -187,6 +189,13 @@ impl Links {
 
     pub fn nodes(&self) -> impl Iterator<Item = ProcessId> + use<> {
         (0..=u16::MAX).map(ProcessId).take(self.all.len())
+    }
+
+    /// Whether another node has answered a far newer question than this one. A node behind a full network is never silent,
+    /// since old answers keep coming. Going by other nodes, a router that is itself slow or paused blames no one.
+    pub fn is_far_behind(&mut self, sent_ms: Millis, now_ms: Millis) -> bool {
+        self.answered_ms = self.answered_ms.max(sent_ms.min(now_ms));
+        self.answered_ms.saturating_sub(sent_ms) >= FAR_BEHIND_MS
     }
 
     /// Notes a sign of life.

@@ -243,6 +243,11 @@ impl Router {
         self.links.nodes().filter(|&node| self.links[node].down && self.is_node(node))
     }
 
+    /// Whether the node is down, or says that it is on probation.
+    pub fn is_ailing(&self, node: ProcessId) -> bool {
+        self.links[node].down || self.links[node].on_probation
+    }
+
     /// Queues a request that is nowhere for `node`, or parks it if there is none.
     #[inline]
     pub(crate) fn place(&mut self, now: Now, number: u64, node: Option<ProcessId>) {
@@ -405,13 +410,18 @@ impl Machine for Router {
                 self.links[from.id].asked_ms = None;
                 self.handle_responses(now, from.id, responses.bytes());
             }
-            Message::Health(HealthMessage::Pong { head, healthy, isolation, .. })
+            Message::Health(HealthMessage::Pong { sent_ms, head, healthy, isolation, .. })
                 if self.is_node(from.id) =>
             {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 self.links[from.id].on_probation = isolation.on_probation;
-                if healthy { self.regain(now, from.id) } else { self.lose(from.id) }
+                match sent_ms.map(|ms| self.links.is_far_behind(ms, now.steady_ms)) {
+                    Some(false) if healthy => self.regain(now, from.id),
+                    // A node on probation sends these unasked.
+                    None if healthy => {}
+                    _ => self.lose(from.id),
+                }
             }
             Message::Client(ClientMessage::CutReply(id, reply)) if self.is_node(from.id) => {
                 self.cut_mail.receive(from.id, id, reply)
@@ -419,6 +429,9 @@ impl Machine for Router {
             Message::Health(HealthMessage::Lease { session, lease })
                 if session == self.session && self.is_node(from.id) =>
             {
+                if self.links.is_far_behind(lease.asked_ms, now.steady_ms) {
+                    self.lose(from.id);
+                }
                 self.handle_lease(now, from.id, lease)
             }
             Message::Health(HealthMessage::KeyCount(keys)) => _ = self.key_counts.insert(from.id, keys),
@@ -455,7 +468,7 @@ impl Machine for Router {
             match self.links.tick(node, self.ticks) {
                 Check::Ping if self.is_node(node) => {
                     let head = self.chain.head();
-                    out.send(node, HealthMessage::Ping { nonce: now.steady_ms, head });
+                    out.send(node, HealthMessage::Ping { nonce: 0, sent_ms: Some(now.steady_ms), head });
                 }
                 Check::Lost => self.lose(node),
                 Check::Ping | Check::Fine => {}

@@ -57,7 +57,9 @@ fn turn((network, echo): &mut Process) {
 fn round(hub: &mut Process, peers: &mut [Process]) {
     let expected = hub.1.heard + u32::from(PEERS);
     for id in 0..PEERS {
-        hub.0.outbox().send(ProcessId(id), HealthMessage::Ping { nonce: 0, head: Default::default() });
+        hub.0
+            .outbox()
+            .send(ProcessId(id), HealthMessage::Ping { nonce: 0, sent_ms: None, head: Default::default() });
     }
     turn(hub);
     while hub.1.heard < expected {

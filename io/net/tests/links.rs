@@ -171,7 +171,7 @@ fn thread_time() -> Duration {
 }
 
 fn ping(nonce: u64) -> HealthMessage {
-    HealthMessage::Ping { nonce, head: Default::default() }
+    HealthMessage::Ping { nonce, sent_ms: None, head: Default::default() }
 }
 
 #[track_caller]

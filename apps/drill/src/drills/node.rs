@@ -153,8 +153,8 @@ fn offer_as_two_voters(rig: &mut Rig, target: &Target, third: Seat) -> Result<bo
             for (_, message) in voice.turn(Duration::from_millis(5)) {
                 let notes = match message {
                     Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes,
-                    Message::Health(HealthMessage::Ping { nonce, .. }) => {
-                        voice.send(victim.node, pong(nonce, head));
+                    Message::Health(HealthMessage::Ping { nonce, sent_ms, .. }) => {
+                        voice.send(victim.node, pong(nonce, sent_ms, head));
                         continue;
                     }
                     _ => continue,

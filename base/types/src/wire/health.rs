@@ -45,11 +45,14 @@ pub enum HealthMessage {
     /// To a node, from a node or a router.
     Ping {
         nonce: u64,
+        /// By the sender's steady clock. The answer echoes it, so that one which is seconds old is no sign of life.
+        sent_ms: Option<Millis>,
         head: Head,
     },
     /// `healthy` is false while the node's disk makes no progress or the node is shutting down.
     Pong {
         nonce: u64,
+        sent_ms: Option<Millis>,
         head: Head,
         healthy: bool,
         disk_full: bool,

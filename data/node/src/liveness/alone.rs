@@ -192,6 +192,7 @@ impl Alone {
             self.failed_at = now;
             self.met.clear();
         }
+        let longest_wait_ms = if own == Fitness::Slow { SITTING_OUT_WAIT_MS } else { OWN_FAILURE_MS };
         // Time in which this node could hear no one is no evidence against a peer.
         let ran_ms = if is_cut_off { 0 } else { gap_ms.min(OWN_PAUSE_MS) };
         self.lessees.forget_ended(now);
@@ -226,7 +227,7 @@ impl Alone {
                 now
             });
             let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && pair.missed.is_some());
-            let is_confirmed = !may_be_out_there || approvers_miss(node) || waited_ms >= OWN_FAILURE_MS;
+            let is_confirmed = !may_be_out_there || approvers_miss(node) || waited_ms >= longest_wait_ms;
             let may_go_on = self.answers > pair.listed_after;
             let has_leases = now - listed_since < LISTED_MS && !self.lessees.have_waived(node, now);
             if !pair.is_out && (sits_out || (is_silent && is_confirmed)) && may_go_on && !has_leases {

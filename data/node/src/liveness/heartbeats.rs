@@ -61,7 +61,10 @@ pub fn is_held(node: ProcessId, env: &Env) -> bool {
 
 fn ping(node: ProcessId, env: &Env, out: &mut Outbox) {
     if node != env.me && env.role(node) == Some(Role::Node) {
-        out.send(node, HealthMessage::Ping { nonce: env.starts.id(), head: env.chain.head() });
+        out.send(
+            node,
+            HealthMessage::Ping { nonce: env.starts.id(), sent_ms: Some(env.now()), head: env.chain.head() },
+        );
     }
 }
 
@@ -107,8 +110,8 @@ impl Heartbeats {
         // An answer to an earlier start proves nothing.
         let is_own = |nonce, env: &Env| env.starts.saved.history.rank(nonce).is_some();
         match (role, message) {
-            (_, HealthMessage::Ping { nonce, head }) => {
-                self.pong(from, nonce, env, out);
+            (_, HealthMessage::Ping { nonce, sent_ms, head }) => {
+                self.pong(from, (nonce, sent_ms), env, out);
                 if role == Role::Node {
                     env.peers.note_ping(from.id);
                 }
@@ -118,6 +121,7 @@ impl Heartbeats {
                 Role::Node,
                 HealthMessage::Pong {
                     nonce,
+                    sent_ms,
                     head,
                     healthy,
                     disk_full,
@@ -127,13 +131,12 @@ impl Heartbeats {
                     word,
                 },
             ) => {
-                if is_own(nonce, env) {
+                if is_own(nonce, env) && env.peers.time_answer(from.id, sent_ms, cost_ms, now) {
                     env.peers.hear(from.id, healthy, disk_full, now);
                     note_word(from.id, word, healthy, env, out);
                     self.touch.note_answer(from.id, env);
                     let most_ms = if is_held(from.id, env) { 0 } else { env.limits().dead_after_ms };
                     env.peers.note_start(from.id, env.starts.between(from.id).to, most_ms);
-                    env.peers.note_cost(cost_ms);
                     env.local.memory.note_least(env.peers.note_pending(from.id, pending_bytes));
                     env.peers.note_isolation(from.id, isolation);
                     // So that its first notes need not wait for that.
@@ -182,10 +185,11 @@ impl Heartbeats {
         }
     }
 
-    pub fn pong(&self, to: Peer, nonce: u64, env: &Env, out: &mut Outbox) {
+    pub fn pong(&self, to: Peer, (nonce, sent_ms): (u64, Option<Millis>), env: &Env, out: &mut Outbox) {
         let fitness = if env.starts.is_mutual(to.id) { self.own_fitness(env) } else { Fitness::Unfit };
         let pong = HealthMessage::Pong {
             nonce,
+            sent_ms,
             head: env.chain.head(),
             healthy: env.is_healthy(),
             disk_full: env.local.disk_full,
@@ -278,7 +282,7 @@ impl Heartbeats {
 
     pub fn tick(&mut self, env: &mut Env, out: &mut Outbox) {
         let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
-        self.cost.note_tick(env.now(), env.peers.least_round_trip_ms, unreached_ms);
+        self.cost.note_tick(env.now(), env.peers.network_ms(), unreached_ms);
         self.tick_alone(env, out);
         env.peers.tick(env.clock.steady_ms).into_iter().for_each(|node| ping(node, env, out));
     }

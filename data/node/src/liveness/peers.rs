@@ -24,6 +24,8 @@ struct State {
     is_urgent: bool,
     pinged_at: Option<Millis>,
     unanswered_since: Option<Millis>,
+    /// When an answer of its last counted toward the medians.
+    sampled_at: Option<Millis>,
     silent_since: Option<Millis>,
     /// When it last answered as healthy, and since when it has done so without a break.
     heard_at: Option<Millis>,
@@ -169,8 +171,42 @@ impl Peers {
         self.get(node).map(|state| &state.isolation)
     }
 
-    pub fn note_cost(&mut self, cost_ms: Millis) {
-        follow(&mut self.usual_cost_ms, cost_ms);
+    /// Takes an answer's round trip and cost, and returns whether it is recent enough to count as an answer.
+    pub fn time_answer(
+        &mut self,
+        node: ProcessId,
+        sent_ms: Option<Millis>,
+        cost_ms: Millis,
+        now: Millis,
+    ) -> bool {
+        let age_ms = sent_ms.map_or(0, |at| now.saturating_sub(at));
+        if let Some(since) = self.entry(node).unanswered_since {
+            self.sample(node, age_ms.max(now - since), cost_ms, now);
+        }
+        age_ms < self.patience(STALE_ANSWER_MS)
+    }
+
+    fn sample(&mut self, node: ProcessId, took_ms: Millis, cost_ms: Millis, now: Millis) {
+        // In a large cluster one peer in trouble is pinged as often as all the others together.
+        let spacing_ms = self.routine_ms() * SAMPLE_SPACING_PERCENT / 100;
+        let sampled_at = &mut self.entry(node).sampled_at;
+        if sampled_at.is_none_or(|at| now - at >= spacing_ms) {
+            *sampled_at = Some(now);
+            self.least_round_trip_ms = took_ms.min(2 * self.least_round_trip_ms + 1).min(MAX_ROUND_TRIP_MS);
+            follow(&mut self.round_trip_ms, took_ms);
+            follow(&mut self.usual_cost_ms, cost_ms);
+        }
+    }
+
+    /// What a message loses on its way to this node. One quick peer usually shows that the node's own network is sound.
+    /// But a network that is full delays some links and spares others.
+    pub fn network_ms(&self) -> Millis {
+        let is_full = self.partners.len() >= MEDIAN_PARTNERS && self.round_trip_ms >= FULL_NETWORK_MS;
+        if is_full { self.round_trip_ms } else { self.least_round_trip_ms }
+    }
+
+    fn routine_ms(&self) -> Millis {
+        PROBE_MS.max(self.partners.len() as u64 * ROUTINE_PING_MS * self.thinning())
     }
 
     /// Takes note of a node's memory for unapplied entries, and returns the least that any has.
@@ -273,9 +309,13 @@ impl Peers {
     /// The one rule by which timeouts stretch. When hundreds of nodes all lag, the elections and repeats that timeouts
     /// set off would keep them so. A large cluster therefore also allows for what its nodes' loops and disks cost.
     pub fn patience(&self, timeout: Millis) -> Millis {
-        let crowd_ms =
-            (self.thinning().min(MOST_PATIENT_THINNING) - 1) * (self.round_trip_ms + self.usual_cost_ms);
-        timeout + ROUND_TRIPS_OF_PATIENCE * (self.round_trip_ms + crowd_ms) + self.congestion_ms()
+        let crowd_ms = (self.thinning() - 1) * (self.round_trip_ms + self.usual_cost_ms);
+        self.short_patience(timeout) + MOST_CROWD_MS.min(ROUND_TRIPS_OF_PATIENCE * crowd_ms)
+    }
+
+    /// For a timeout that sets off only a question or a ping. Two of those come before a peer is even missed.
+    pub fn short_patience(&self, timeout: Millis) -> Millis {
+        timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms + self.congestion_ms()
     }
 
     /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
@@ -322,11 +362,7 @@ impl Peers {
     }
 
     pub fn hear(&mut self, node: ProcessId, healthy: bool, disk_full: bool, now: Millis) {
-        if let Some(since) = self.entry(node).unanswered_since.take() {
-            follow(&mut self.round_trip_ms, now - since);
-            self.least_round_trip_ms =
-                (now - since).min(2 * self.least_round_trip_ms + 1).min(MAX_ROUND_TRIP_MS);
-        }
+        self.entry(node).unanswered_since = None;
         // A disk that is too full for its log is unhealthy as well.
         self.changed.extend((self.is_full(node) != disk_full).then_some(node));
         let state = self.entry(node);
@@ -351,7 +387,7 @@ impl Peers {
     pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
         let thinning = self.thinning();
-        let routine_ms = PROBE_MS.max(self.partners.len() as u64 * ROUTINE_PING_MS * thinning);
+        let routine_ms = self.routine_ms();
         let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
         let mut due = Vec::new();
         self.watched.retain(|&node| {
@@ -493,11 +529,36 @@ mod tests {
         let patience = |nodes, lag_ms| {
             let mut peers = Peers::new(ProcessId(0));
             (1..nodes).for_each(|node| peers.add_partner(ProcessId(node)));
-            (0..60).for_each(|_| peers.note_cost(lag_ms));
+            peers.usual_cost_ms = lag_ms;
             peers.patience(400)
         };
-        assert_eq!([patience(30, 60), patience(450, 1), patience(450, 60)], [400, 412, 1120]);
-        assert_eq!(patience(1_000, 60), 1120, "two such waits must fit in a request's time");
+        assert_eq!([patience(30, 60), patience(450, 1), patience(450, 60)], [400, 412, 640]);
+        assert_eq!(patience(1_000, 60), 640, "two such waits must fit in a request's time");
+    }
+
+    #[test]
+    fn a_few_slow_peers_stretch_no_timeout_however_often_they_are_pinged() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
+        for (now, sound) in (1_000..).step_by(100).zip(4..450) {
+            (1..4).for_each(|slow| peers.sample(ProcessId(slow), 800, 300, now));
+            assert!(peers.network_ms() <= 1 || now % 30_100 == 1_000, "at {now}");
+            peers.sample(ProcessId(sound), 1, 0, now);
+        }
+        assert_eq!((peers.patience(400), peers.network_ms()), (416, 1));
+    }
+
+    #[test]
+    fn a_node_with_many_peers_takes_the_blame_if_most_of_its_links_are_very_slow() {
+        let network_ms = |nodes, slow_ms| {
+            let mut peers = Peers::new(ProcessId(0));
+            (1..nodes).for_each(|node| peers.add_partner(ProcessId(node)));
+            for (now, node) in (1..=1_000).map(|second| 1_000 * second).zip((1..nodes).cycle()) {
+                peers.sample(ProcessId(node), if node % 4 == 0 { 0 } else { slow_ms }, 0, now);
+            }
+            peers.network_ms()
+        };
+        assert!(network_ms(450, 500) > 400 && network_ms(450, 60) < 10 && network_ms(6, 500) < 10);
     }
 
     #[test]

@@ -253,6 +253,9 @@ impl Leader {
         if Leadership::should_resign(copy, env, out) {
             return copy.raft.resign(*env, &mut out.raft);
         }
+        if let Some(to) = self.leadership.rescuer(copy, env, out) {
+            return copy.raft.urge_to_stand(to, *env, &mut out.raft);
+        }
         let Some((to, reason)) = self.better_leader(copy, env) else { return };
         out.need(Duty::Tick);
         let is_free = self.is_free_of_cuts(copy, turn);

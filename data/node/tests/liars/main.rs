@@ -244,6 +244,7 @@ impl Rig {
     fn hear(&mut self, node: ProcessId, nonce: u64) {
         let (head, isolation) = (self.node.chain().head(), Default::default());
         let pong = HealthMessage::Pong {
+            sent_ms: None,
             nonce,
             head,
             healthy: true,

@@ -5,6 +5,7 @@ mod alarms;
 mod alone;
 mod altered;
 mod cluster;
+mod congestion;
 mod cuts;
 mod decisions;
 mod disks;

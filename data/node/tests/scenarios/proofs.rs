@@ -218,7 +218,7 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     let mut cluster = Cluster::storing_missed(4, 1, 1 << 20);
     let ([leader, node, leaving], new) = (cluster.voters(), cluster.spare());
     // The new voter has the node's first start on record.
-    let message = HealthMessage::Ping { nonce: 0, head: Default::default() }.into();
+    let message = HealthMessage::Ping { nonce: 0, sent_ms: None, head: Default::default() }.into();
     cluster.deliver_again(&[Sent { from: node.into(), to: new, message }]);
     cluster.write("a");
     cluster.run(100);

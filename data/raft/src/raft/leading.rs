@@ -57,6 +57,13 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// The same, but `to` stands at once. Entries that are still in doubt are left to the next leader.
+    pub fn urge_to_stand(&mut self, to: Seat, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.end_transfer(&self.state, to, env, out);
+        }
+    }
+
     /// Handles a [`RaftMessage::Appended`].
     #[inline]
     pub fn appended(

@@ -258,6 +258,7 @@ impl Rig {
         self.deliver(
             from,
             HealthMessage::Pong {
+                sent_ms: Some(self.now.steady_ms),
                 nonce: 0,
                 head,
                 healthy,

@@ -89,7 +89,7 @@ fn endure(tactic: impl Fn((Term, Position)) -> Vec<Body>) -> (Vec<String>, u64) 
     let (mut listener, started, mut bodies, mut term) =
         (Listener(start.charter, None, Between::default()), Instant::now(), Vec::new(), 0);
     let mut volleys = 0;
-    link.outbox().send(victim.node, HealthMessage::Ping { nonce: 0, head: Head::default() });
+    link.outbox().send(victim.node, HealthMessage::Ping { nonce: 0, sent_ms: None, head: Head::default() });
     while listener.2.from == 0 && started.elapsed() < EACH_TACTIC_FOR {
         link.turn(&mut listener, Duration::from_millis(1), &mut |_, _| {}).unwrap();
     }

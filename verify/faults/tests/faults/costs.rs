@@ -93,7 +93,7 @@ pub fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
         ChainMessage::FetchMap { height: 0, offset: 0 }.into(),
         ChainMessage::Fetch { after: 0 }.into(),
         ControlMessage::Query { id: 0, question: Question::Status }.into(),
-        HealthMessage::Ping { nonce: 0, head }.into(),
+        HealthMessage::Ping { nonce: 0, sent_ms: None, head }.into(),
     ];
     small.iter().cycle().take(2_000).cloned().chain(large).collect()
 }

@@ -67,7 +67,7 @@ fn flood(start: &Start, victim: &str, links: usize, tactic: Tactic) -> u64 {
     };
     countersign_testkit::eventually("the victim says where its log ends", || {
         target.starts = listener.2;
-        links[0].outbox().send(node, HealthMessage::Ping { nonce: 0, head: Head::default() });
+        links[0].outbox().send(node, HealthMessage::Ping { nonce: 0, sent_ms: None, head: Head::default() });
         links[0].outbox().send(node, target.notes(vec![Body::Raft(RaftMessage::AskStatus { nonce: 0 })]));
         (0..8).for_each(|_| links[0].turn(&mut listener, Duration::from_millis(10), &mut |_, _| {}).unwrap());
         listener.1.ok_or_else(String::new)
@@ -121,7 +121,7 @@ fn whatever_a_node_sends_another_the_honest_nodes_never_go_on_without_each_other
     let fetch = Body::Raft(RaftMessage::Fetch { after: 0 });
     let other_start = |latest| HealthMessage::Witnessed(Witnessed { latest, since: 0 }).into();
     let tactics: [(&str, usize, Tactic); 9] = [
-        ("pings", GUESTS, &|_| vec![HealthMessage::Ping { nonce: 0, head }.into(); 5_000]),
+        ("pings", GUESTS, &|_| vec![HealthMessage::Ping { nonce: 0, sent_ms: None, head }.into(); 5_000]),
         ("requests for the map", GUESTS, &|_| {
             vec![ChainMessage::FetchMap { height: 0, offset: 0 }.into(); 2_000]
         }),
