@@ -36,3 +36,10 @@ Here the router is about 85% busy throughout, so the window is not the limit. Th
 A range costs the router 27 µs and its nodes 270, with the load's share. No window can beat that: 5 s here, and about 30 s at a million.
 
 The router's work must stop growing with the ranges. It could sign one statement to keep or drop a snapshot, which each node checks once and logs in the ranges that it leads. Each node would then list the ranges in which it has applied that, and the driver would ask only those that two voters have not listed. That is not built.
+
+## Measured again
+
+The 27 µs were a wrong guess: they included the load's share of a loop that is never idle. With no load, 90,000 ranges took the router 5.5 µs each, two fifths of it to find the range, and each copy 57 µs. So on one machine the nodes' cores are the limit, and the statement above would gain little.
+
+[On 450 nodes](../measurements/450-nodes-again.md) a snapshot took 2.6 s with no load. Under full load all three were refused. The first asked only 39,000 ranges in 18 s, so the window now starts at 16 requests for each member, and not 4. An attempt that one range has spoiled now asks no more of them, and a hold does not wait for nodes that are down or on probation.
+None of these was timed alone, and together they were not enough.

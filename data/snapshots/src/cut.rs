@@ -109,11 +109,15 @@ impl Cut {
         }
         let has_lasted = |round, limit_ms| self.round == round && now_ms >= self.held_ms + limit_ms;
         let is_undrained = has_lasted(Round::Drain, DRAIN_ROUND_MS) && !self.awaited.is_empty();
-        if has_time && (is_undrained || has_lasted(Round::Hold, HOLD_ROUND_MS)) {
+        // A node on probation is slow, and has most likely handed its ranges over.
+        let can_spare = || self.awaited.keys().all(|&node| router.is_ailing(node));
+        let is_overdue = is_undrained || has_lasted(Round::Hold, HOLD_ROUND_MS);
+        let goes_without = is_overdue && !self.awaited.is_empty() && can_spare();
+        if has_time && is_overdue && !goes_without {
             return Some(Ended::Lapsed);
         }
         let silent_ms = if has_time { NODES_SILENT_MS * PATIENT_FACTOR } else { NODES_SILENT_MS };
-        if is_undrained || self.is_round_over(router, silent_ms, now_ms) {
+        if is_undrained || goes_without || self.is_round_over(router, silent_ms, now_ms) {
             self.round = match self.round {
                 Round::Prepare if self.has_transactions => {
                     self.held_ms = now_ms;

@@ -97,6 +97,8 @@ impl Driver {
         if let Some(rest) = self.operations[place].1.absorb(span, result) {
             self.unsent.push_back((place, vec![rest]));
         }
+        let unsent = self.unsent.iter_mut().filter(|(of, _)| *of == place);
+        self.operations[place].1.cut_short(|| unsent.map(|(_, spans)| std::mem::take(spans).len()).sum());
     }
 
     /// The part of [`Self::poll_done`] that gives its own results.

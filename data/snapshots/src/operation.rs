@@ -76,6 +76,16 @@ impl Operation {
         round.absorb(span, result)
     }
 
+    /// Has a round that is lost ask no more ranges, since until it ends, every range that lacks the snapshot logs its reads.
+    /// `withdraw` returns how many were still to be asked.
+    pub fn cut_short(&mut self, withdraw: impl FnOnce() -> usize) {
+        if let Stage::Ranges(round) = &mut self.stage
+            && round.is_lost()
+        {
+            round.awaited -= withdraw();
+        }
+    }
+
     pub fn absorb_cut(&mut self, node: ProcessId, id: SnapshotId, reply: CutReply, now_ms: Millis) {
         if let Stage::Nodes(cut) = &mut self.stage
             && id == self.attempt

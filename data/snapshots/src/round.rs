@@ -75,8 +75,12 @@ impl Round {
 
     /// Among many ranges some are always between leaders or crowded, so one failure does not end the round.
     pub fn is_worth_repeating(&self) -> bool {
-        let is_lost = matches!(self.phase, Phase::Keep { .. }) && self.holding < self.spans.len();
-        !self.silent.is_empty() && self.refusal.is_none() && !is_lost
+        !self.silent.is_empty() && self.refusal.is_none() && !self.is_lost()
+    }
+
+    /// Whether a range has said that it lacks the snapshot which this round is to keep.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.phase, Phase::Keep { .. }) && self.holding < self.spans.len()
     }
 
     /// Once none is awaited: the silent ranges, when it is time to ask them again.

@@ -49,15 +49,15 @@ mod tests {
             (0..replies).for_each(|_| window.note_reply(took_ms, 450));
             window.requests(450)
         };
-        assert_eq!([after(0, 1), after(4_000, 75), after(99_000, 1)], [1_800, 3_800, 14_400]);
-        assert_eq!([after(4_000, 151), after(99_000, 999)], [10_400, 1_800]);
+        assert_eq!([after(0, 1), after(4_000, 75), after(99_000, 1)], [7_200, 9_200, 14_400]);
+        assert_eq!([after(4_000, 151), after(99_000, 999)], [10_400, 7_200]);
     }
 
     #[test]
     fn a_cluster_that_was_slow_from_the_start_gets_more_until_it_is_twice_as_slow() {
-        for (first_ms, later_ms, requests) in [(165, 330, 14_400), (165, 331, 1_800), (500, 500, 1_800)] {
+        for (first_ms, later_ms, requests) in [(165, 330, 14_400), (165, 331, 7_200), (500, 500, 7_200)] {
             let mut window = Window::default();
-            (0..1_800).for_each(|_| window.note_reply(first_ms, 450));
+            (0..7_200).for_each(|_| window.note_reply(first_ms, 450));
             (0..99_000).for_each(|_| window.note_reply(later_ms, 450));
             assert_eq!(window.requests(450), requests);
         }
