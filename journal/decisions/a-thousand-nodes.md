@@ -26,7 +26,7 @@ A lost node now holds up every range with a copy on it, until both other voters 
 
 | Found | Done |
 |---|---|
-| Timeouts grow by the peers' lag times the cluster's size. At 1,000 nodes a lag of 60 ms made each wait 2.1 s, and a failover has two in a row | They stop growing at about 450 nodes: 1.1 s |
+| Timeouts grow by the peers' lag times the cluster's size. At 1,000 nodes a lag of 60 ms made each wait 2.1 s, and a failover has two in a row | They stopped growing at about 450 nodes, and [now do so sooner](a-full-network.md) |
 | A router told one voter that its leader was lost. In a large cluster the other began to miss it only at the election | **Left.** Telling both (`db1b416f`) made a scenario too slow, in which a voter restarts beside a lost one. We took it back, and have not traced why |
 | "Two racks" of silent nodes was the number 32, beyond which timeouts stretch. At 1,000 nodes that is under one rack | It grows with the cluster |
 | A router took 16 steps of handshakes in a turn. Under load its turns take 50 ms, so 450 links would take about 4 s, and it would complain of nodes that it had yet to dial. That may be why cold routers failed requests | Handshakes get a share of a long turn |
@@ -49,3 +49,5 @@ Left as they are: a range remembers 256 routers' threads, which is enough for 3 
 7. **Do 18,000 repairs take under 20 s?** The window's pace depends on round trips.
 8. **Does a snapshot take under 5 s?** On one machine the nodes' cores limit it. With 450 nodes the driver's window should.
 9. **Can 100,000 transfers a second be a part of the load?** Each holds its locks for three writes, which take a hundred times as long here as on one machine.
+
+Two runs on three-core machines answered none of these cleanly, since some machines could not carry their packets. So we asked them again with five cores for each three nodes, and 48 routers. [The answers](../measurements/450-nodes-again.md) are mostly no.
