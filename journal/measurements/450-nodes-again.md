@@ -40,5 +40,5 @@ In C the median read took 134 ms, and the median write 148. Before the loss, 185
 1. **Packets between nodes.** Each such link carries nine messages a second, so nothing gathers. Promises add two messages to a write's four, and a late promise adds four more. A node that falls behind is therefore sent more, and stays behind. A machine here is full at about 25,000 packets a second, far below a real network card's limit.
 2. **Two slow copies, or a slow one beside a lost one.** Such a range has no prompt majority. By their count that explains the failures of B and C, but we did not trace single requests. Routers that restart failed requests at a time when several machines were full, so that question is still open.
 3. **A snapshot under this load is an outage.** Every node must confirm its hold within 150 ms, and here the slowest of 435 seldom can. After 7.5 s of attempts the driver goes on regardless. Each range then logs its reads until it has opened the snapshot, and we infer that this filled the network. The cluster served from a quarter to two thirds of its load for 8 s. A longer pause for large clusters, and reads that wait for the opening entry in place of being logged, would each help. Neither is built.
-4. **About 17 of 18,001 repairs stood for up to 26 s,** and about 130 requests failed each second meanwhile. That is the load of so many ranges. Two leaders were named in `repair-held`, and their networks were sound then. Not traced.
+4. **About 17 of 18,001 repairs stood for up to 26 s,** and about 130 requests failed each second meanwhile. That is the load of so many ranges. Two leaders were named in `repair-held`, and their networks were sound then. [A fault that fits](../bugs/repair/joining-leader-lacks-witness.md) has been mended since.
 5. **A transfer is three writes,** so 100,000 of them double the packets between nodes. The nodes' bare round trip doubled, and ten generators could not log in within 10 s.

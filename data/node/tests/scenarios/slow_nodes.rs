@@ -96,3 +96,25 @@ fn a_path_that_fails_once_a_minute_stops_moving_leaders() {
     let terms = [(); 10].map(|()| term_after_a_minute());
     assert_eq!(terms[9], terms[8], "leaders still move: {terms:?}");
 }
+
+#[test]
+fn a_repair_ends_although_both_surviving_voters_sit_out() {
+    let mut cluster = Cluster::new(8, 280);
+    let (slow, lost) = ([NODE, ProcessId(1)], ProcessId(2));
+    let copies = cluster.node(lost).unwrap().copies().map(|copy| copy.shape);
+    let shared = copies.filter(|shape| slow.iter().all(|&node| shape.has_voter(node)));
+    let keys = Vec::from_iter(shared.map(|shape| Bytes::from([&shape.span.start[..], b"k"].concat())));
+    assert!(!keys.is_empty());
+    let stutter =
+        |cluster: &mut Cluster, seconds| (0..10 * seconds).for_each(|_| cluster.stall(&slow, 80, |_| {}));
+    stutter(&mut cluster, 6);
+    assert_eq!(led(&cluster), 0);
+
+    cluster.crash(lost);
+    stutter(&mut cluster, 12);
+    assert!(cluster.map().is_dead(lost) && cluster.map().degraded().len() == 0, "a repair is stuck");
+    keys.iter().for_each(|key| cluster.submit(0, Op::Set { key: key.clone(), value: key.clone() }));
+    stutter(&mut cluster, 2);
+    let written = std::iter::from_fn(|| cluster.poll_result(0)).filter(Result::is_ok);
+    assert_eq!(written.count(), keys.len());
+}

@@ -115,7 +115,11 @@ impl<C: Change> Raft<C> {
         let (node, passed) = (account.seat.node, accounts.passed.at.index);
         // One that is out for leaving questions unanswered stays out only while they go on.
         let is_unanswered = account.question.as_ref().is_some_and(|it| it.unanswered_since.is_some());
-        if self.is_retiring || (env.is_out(node) && !(is_unanswered && env.hears(node))) {
+        // A copy that is joining or leaving needs voters to witness that, even if they sit out. One that is behind needs one.
+        let is_needed = || {
+            !accounts.is_voter || (!self.may_answer() && accounts.voters().all(|it| env.is_out(it.seat.node)))
+        };
+        if self.is_retiring || (env.is_out(node) && !(env.hears(node) && (is_unanswered || is_needed()))) {
             return None;
         }
         if !account.is_voter {
