@@ -78,13 +78,15 @@
 
 ## Decisions: speed and scale
 
+- [A node whose network is full](decisions/a-full-network.md). One machine with seconds of queue failed 1% of a 450-node cluster's requests. Timeouts no longer follow the slowest peers, and an old answer is no sign of life.
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
 - [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
-- [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. Both targets are missed.
+- [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. The gap is back for large clusters. Both targets are missed.
 - [A replay fetches its rows ahead](decisions/cold-restarts.md). Reading threads run ahead of the replay, and a node whose writes wait for the disk keeps a shorter log.
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
+- [Prefetches that the processor drops](decisions/dropped-prefetches.md). Our bursts of prefetches mostly did nothing. A node now asks for each copy a few calls ahead, in four steps.
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
@@ -92,6 +94,7 @@
 - [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Merges and checkpoints use only idle cores, free space in small steps, and rewrite the oldest run less often. Each takes 1 to 4 ms off the p99 of writes.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
+- [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
@@ -192,6 +195,7 @@
 
 ## Measurements
 
+- [450 nodes again, with one history](measurements/450-nodes-again.md)
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
@@ -539,6 +543,7 @@
 - [A retired node's erasure left its map and its reports](bugs/repair/erasure-leaves-small-files.md)
 - [Ordinary work raised alarms](bugs/repair/false-alarms.md)
 - [A voter took an image for a step that it could not check](bugs/repair/image-for-an-outdated-step.md)
+- [A repair stopped its range while both survivors sat out](bugs/repair/joining-leader-lacks-witness.md)
 - [A follower replayed writes with large replies at a crawl](bugs/repair/large-replies-slow-catch-up.md)
 - [A move stayed open for good](bugs/repair/move-stays-open.md)
 - [A removal waited for ever for a voter that answered pings](bugs/repair/move-waits-for-partly-cut-voter.md)
@@ -569,6 +574,7 @@
 - [A dropped write was not reported if its copy came back quickly](bugs/replication/doubt-logged-after-the-drop.md)
 - [An emptied disk passed for a new one](bugs/replication/emptied-disk-passes-for-new.md)
 - [Five seeds that failed before one history](bugs/replication/five-old-seeds.md)
+- [A read that was retried too often shunned its only follower](bugs/replication/forgotten-challenge-stalls-a-read.md)
 - [A forgotten term was used again, and a dropped write was not kept](bugs/replication/forgotten-term-used-again.md)
 - [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
@@ -591,6 +597,7 @@
 - [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)
 - [A lying leader could have a read confirmed before it was sent](bugs/replication/read-confirmed-in-advance.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
+- [An honest copy skipped a write that had a new number](bugs/replication/renumbered-write-skipped.md)
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
