@@ -128,6 +128,7 @@
 - [Backups of one moment](decisions/backups-of-one-moment.md). A plan with receipts, and fingerprints to find what changed.
 - [A backup in which balances agree with their records](decisions/backups.md). Each range is read with a catch-up from its log. **Later reversed.** A backup now reads a snapshot of the cluster.
 - [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.
+- [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
 - [Sending entries while the leader syncs them](decisions/early-entries.md). In a small cluster, followers write an entry at once and promise it only on the leader's word. A write then waits for one sync's time, and not for two.
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
@@ -150,6 +151,7 @@
 - [Reads in place, from a cache of two visits](decisions/reads-in-place.md). A row cache of two visits, and a short path for plain reads. **Not met:** a read's budget.
 - [The read's path](decisions/reads.md). A follower vouches for each version that its leader may have applied, with one hash for each read.
 - [Rebuilding the node around a Raft crate](decisions/rebuilding-the-node.md). Raft as a crate, and jobs that return actions.
+- [What the feed's records rest on](decisions/records-of-the-feed.md). Every copy keeps and sends every record, a node vouches for stretches of stamps, and a majority decides both what is there and what is not.
 - [Restarts that rest on proof](decisions/restart-proofs.md). One proof for a stop, a crash and a reboot, and no timer.
 - [A restore as one change](decisions/restores.md). Each range keeps the spans that a restore has closed, and the first tag decides its end.
 - [Restoring to a moment, and the standby](decisions/restoring-to-a-moment.md). A backup's snapshot leaves marks in the feed. The replay is folded in memory, and the ranges' stages say how far it has come.
@@ -208,6 +210,7 @@
 - [Trying to make or lose money with transactions](measurements/checking-transactions.md). A tester who wrote none of it found no loss and no wrong answer on real clusters, and one sentence of the manual that promised too much.
 - [A restore of cold data](measurements/cold-restore.md)
 - [What one history costs in speed](measurements/cost-of-one-history.md). The realistic peak fell by 28%, with encryption and read leases included. The target was a tenth at most.
+- [What the change feed costs](measurements/cost-of-the-feed.md)
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
