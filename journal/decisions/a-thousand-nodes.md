@@ -18,7 +18,7 @@ In the last run the host was crowded: its guest waited 842 s for cores, and p99 
 **The start has about 38,000 elections beyond one for each range.** We took that for a fault of size, but the share barely grows: 25% with 6 nodes, 42% with 36, and 44 to 47% with 210. Two nodes work together only once each has recorded the other's start, and pairs do so in no particular order.
 A range elects a leader as soon as any two of its voters have met. One time in three those lack the voter that should lead, which then takes over. All but a few hundred of these elections are over within seconds, and none followed under load. Waiting for the third voter would slow every start, so we left it.
 
-Both runs on disk ended with an alert against the honest coordinator. [That is mended](../bugs/command-log/stalled-log-blames-coordinator.md).
+Both runs on disk ended with an alert against the honest coordinator. [That is partly mended](../bugs/command-log/stalled-log-blames-coordinator.md).
 
 ## What reading found
 

@@ -6,4 +6,4 @@
 
 We first suspected a large cluster's rarer notices and pings, and then hot ranges. About 19,000 simulated repairs with those showed nothing. The logs then showed that some 25 nodes were still sitting out, a minute after their machines had been full. With such nodes, 26 of 65 simulated runs failed requests.
 
-**Fix.** A copy that is joining or leaving asks every voter that it hears, and so does one that is behind if all are out. None of 52 runs then failed a request. That was not run again on 450 nodes.
+**Fix.** A copy that is joining or leaving asks every voter that it hears, and so does one that is behind if all are out. None of 52 runs failed a request with a first version, in which a joining copy too asked only if all were out. We widened that when learners stopped going on without a voter on their own word. Neither was run on 450 nodes.
