@@ -19,6 +19,11 @@ use thread_priority::ThreadId;
 use crate::limits::*;
 use crate::threads::{self, lock};
 
+/// On, this took 3 to 4 ms off the p99 of writes on data that fits in memory. It is off because Linux also gives such a
+/// thread's reads and writes the idle class, so on a busy disk its syncs took seconds, and writers stalled. Turn it on
+/// once these threads set an I/O priority of their own. See `journal/decisions/merges-out-of-the-way.md`.
+const IS_USED: bool = false;
+
 /// Only threads that are not in the idle class lock this, so the watcher never waits for one that starves.
 static WATCHED: Mutex<Watched> = Mutex::new(Watched { threads: Vec::new(), closed: None });
 /// `None` if threads cannot leave the class.
@@ -131,6 +136,10 @@ pub struct Idling(PhantomData<*const ()>);
 impl Idling {
     /// `None` if the class is closed to it.
     pub fn begin() -> Option<Self> {
+        IS_USED.then(Self::enter).flatten()
+    }
+
+    fn enter() -> Option<Self> {
         let watcher = (!threads::is_scheduled()).then(|| WATCHER.as_ref())??;
         let folder = FOLDER.with(Clone::clone)?;
         let mut watched = Some(lock(&WATCHED)).filter(|it| !it.is_closed())?;
@@ -163,7 +172,7 @@ fn a_thread_that_starves_in_the_idle_class_is_taken_out() {
     core.set(rustix::thread::sched_getcpu());
     rustix::thread::sched_setaffinity(None, &core).unwrap();
     if WATCHER.is_none() {
-        return assert!(Idling::begin().is_none() && !is_idle());
+        return assert!(Idling::enter().is_none() && !is_idle());
     }
     let (is_over, began) = (AtomicBool::new(false), Instant::now());
     let has_time = || began.elapsed() < Duration::from_secs(60);
@@ -174,7 +183,7 @@ fn a_thread_that_starves_in_the_idle_class_is_taken_out() {
             }
         });
         let entered =
-            std::iter::repeat_with(Idling::begin).take_while(|_| has_time()).flatten().find(|_| is_idle());
+            std::iter::repeat_with(Idling::enter).take_while(|_| has_time()).flatten().find(|_| is_idle());
         while is_idle() && has_time() {}
         is_over.store(true, Relaxed);
         assert!(entered.is_some() && has_time());

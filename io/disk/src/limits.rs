@@ -112,9 +112,11 @@ pub const RUNS_CROWDED: usize = 16;
 /// Otherwise the newer ones must weigh this many times as much.
 pub const TIER_RATIO: u64 = 3;
 /// The oldest run is merged once this part of it may be dead, which keeps the store within 1.2 times its live
-/// data. While it was merged only lately the looser part holds, or a small, busy store would do little else.
+/// data. The second part holds unless samples show dead rows, and the third while it was merged only lately,
+/// or a small, busy store would do little else.
 pub const TIGHT_PART: u64 = 6;
-pub const LOOSE_PART: u64 = 1;
+pub const LOOSE_PART: u64 = 2;
+pub const LATELY_PART: u64 = 1;
 pub const LOOSE_FOR: Duration = Duration::from_secs(60);
 /// Samples may miss some of what is dead, so this part is enough for the tight bound to hold.
 pub const SHOWN_PART: u64 = 8;

@@ -21,7 +21,8 @@ pub fn should_merge_all(
 ) -> bool {
     let Some((oldest, newer)) = run_bytes.split_first() else { return false };
     let is_tight = since_last >= LOOSE_FOR && deleted_bytes.max(hidden_bytes) >= oldest / SHOWN_PART;
-    let part = if is_tight { TIGHT_PART } else { LOOSE_PART };
+    let loose_part = if since_last < LOOSE_FOR { LATELY_PART } else { LOOSE_PART };
+    let part = if is_tight { TIGHT_PART } else { loose_part };
     newer.iter().sum::<u64>() + deleted_bytes >= (oldest / part).max(floor_bytes)
 }
 
