@@ -253,18 +253,18 @@ impl Standby<'_> {
 
     /// Every range must have all that came before the manifest.
     async fn replay(&mut self, manifest: Arc<Stored>) -> Result<Arc<Stored>> {
-        // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the
-        // manifest would open parts of its transactions.
-        let begun = manifest.number;
-        self.step(&Fold::default(), |span, stage| {
-            let is_due = span.start.is_empty() && stage.manifest.max(stage.begun) < begun;
-            (is_due && manifest.records() > 0).then_some(Followed { begun, ..stage })
-        })
-        .await?;
         let mut reading = Reading::after_backup();
         for stretch in Stretch::all_of(&manifest) {
             let mut fold = Fold::default();
             stretch.read(&self.archive, None, &mut reading, |change| fold.apply(change.clone())).await?;
+            // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the
+            // manifest would open parts of its transactions.
+            let begun = manifest.number;
+            self.step(&Fold::default(), |span, stage| {
+                let is_due = span.start.is_empty() && stage.manifest.max(stage.begun) < begun;
+                (is_due && manifest.records() > 0).then_some(Followed { begun, ..stage })
+            })
+            .await?;
             let to = followed(self.run.unwrap_or(0), &manifest, stretch.through);
             self.step(&fold, |span, stage| {
                 (stage.position() < to.position() && fold.changes(span)).then_some(to)

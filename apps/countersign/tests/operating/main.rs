@@ -187,6 +187,7 @@ fn a_rolling_restart_and_maintenance_fail_no_request() {
         &format!("{impatient}\n{upgrade}"),
         "these do not run (start them, or --skip them): n3 n4",
     );
+    reader.is_refused(&format!("{impatient}\nroll --rack r1 --skip n3 n4"), "would lack a majority");
     assert_eq!(pids(&reader), running);
     // An operator may end the hold before the nodes have been heard, so the guide's wait comes last here.
     let (ending, wait) = (guide::commands_of("End the maintenance"), "countersign wait --within 2m");

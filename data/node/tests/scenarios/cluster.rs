@@ -155,7 +155,8 @@ impl Cluster {
             history: Vec::new(),
             lost: Vec::new(),
             slow_logs: BTreeSet::new(),
-            sends_early: true,
+            // Large clusters send no early entries, so CI runs the scenarios both ways.
+            sends_early: std::env::var_os("COUNTERSIGN_LATE").is_none(),
             slow_files: BTreeSet::new(),
             slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
