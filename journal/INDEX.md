@@ -226,6 +226,7 @@
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)
 - [New seeds with payments](measurements/seeds-with-payments.md). 2,110 new seeds of a planned 20,000. None lost a write or gave a wrong answer, and two took a needless image.
+- [Each change to the write path, by itself](measurements/switches-drawn-by-the-clock.md). Separate runs differ by 20%, which hid every change. Switches that flip every 50 ms inside one run show them to within a few percent.
 - [A third attacker](measurements/third-attacker.md). The same test after the second round of fixes. **It still won:** seven kinds of message raise no alert.
 - [What a transfer costs](measurements/transfers.md). A transfer across tags is three entries, and costs more than the outbox did. One bank takes about 40,000 a second, and most targets are missed.
 - [Where this round's speed went](measurements/where-the-speed-went.md). Each suspect was switched off by itself. Atomic `MGET` cost the most, then reads that wait for owed writes, then two syncs in a row. Most of the loss is waiting, and not work.

@@ -64,10 +64,9 @@ fn a_read_takes_no_confirmation_from_before_it_was_sent() {
 #[test]
 fn a_follower_is_not_left_out_for_confirming_an_attempt_that_the_router_has_forgotten() {
     let mut rig = Rig::new();
-    rig.submit(get("a"));
+    rig.submit(Command::Watch { keys: vec!["a".into()] });
     let ([leader, second, _], (_, number)) = (rig.voters("a"), rig.only_request());
     let first = Outcome::Done(ONE, [rig.confirmation(second, number, &ONE)][..].into());
-    rig.respond(leader, number, Outcome::NotLeader(None));
     let mut wanted = Vec::new();
     for tick in 0..120 {
         if tick == 100 {
