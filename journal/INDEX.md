@@ -91,7 +91,7 @@
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.
-- [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Merges and checkpoints use only idle cores, free space in small steps, and rewrite the oldest run less often. Each takes 1 to 4 ms off the p99 of writes.
+- [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but is off, since it starves I/O.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.
@@ -107,7 +107,7 @@
 
 - [The store's share of a turn](decisions/a-lighter-store.md). A buffer that is sorted only for a scan, and cold lookups in batches. **Not met:** a read's budget, and the rate of cold data.
 - [The store under an aged ledger](decisions/an-aged-ledger.md). Filters stay in memory and fold when it is short, they hold tags too, and a tag's last rows are cached. **Not met:** the targets for aged payments and for postings.
-- [Balances among records](decisions/balances-among-records.md). A table keeps a dense copy of its small rows, and its filters are asked without a search. A posting then seldom reads the disk.
+- [Balances among records](decisions/balances-among-records.md). A table keeps a dense copy of its small rows, and its filters are asked without a search. That cut a posting's reads of the disk by two thirds. **The target for postings is still missed.**
 - [Data larger than memory: the allocator, and reads from the disk](decisions/cold-reads.md). Memory that was not counted, and reads from the disk. **Later reversed in part.** Short turns replaced its way of leaving the loop.
 - [Ending ids by a date](decisions/cutting-off-ids.md). One entry ends all of a range's expired `ONCE` ids. The store hides them, and merges drop them.
 - [Encryption at rest](decisions/encryption-at-rest.md). AES-256-GCM under a key of each file's own, converted in place, with no keyring. **Not shown:** that it costs at most 3%.
@@ -198,6 +198,7 @@
 ## Measurements
 
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
+- [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.

@@ -82,3 +82,5 @@ With 256 MiB a posting still made ten read calls over its three copies. So the g
 In payments each read call costs a reading thread about 40 µs, which no profile has explained.
 
 **No change was measured by itself.** The runs with the switches were skipped for lack of time. The cold runs were given 210 s each, which was too little.
+
+[A later page](balances-among-records.md) finds where the reads came from.

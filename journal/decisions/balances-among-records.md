@@ -1,6 +1,6 @@
 # Balances among records
 
-> **Storage.** A table keeps a dense copy of its small rows, and its filters are asked without a search. A posting then seldom reads the disk.
+> **Storage.** A table keeps a dense copy of its small rows, and its filters are asked without a search. That cut a posting's reads of the disk by two thirds. **The target for postings is still missed.**
 
 **Problem.** After [the first cures](an-aged-ledger.md), a posting to any of a million accounts still made ten read calls on nodes of 256 MiB. We had blamed the filters of its id.
 
@@ -48,3 +48,4 @@ Four clusters ran side by side on one disk, with five cores each, **once**. Each
 | All | 7.5 | 36,000 | 23,000 | 1.4 | 25 | 189 |
 
 The faster variants had more data by then, so the table understates them.
+We passed over the worse p99, which was probably the first sign of [the stalls in the full run](../measurements/aged-data-against-the-release.md).

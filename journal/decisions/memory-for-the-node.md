@@ -112,6 +112,8 @@ sent, logged and applied from one buffer, or in pieces. `large-commands-memory` 
 Optimised builds peaked at 147 to 156 MiB in three runs. A heap profile at the peak had thirteen holders of 7 to 14 MiB each, in the link, the log, the decoded command, the store's buffer, a merge, and the readers that hash and encode replies. No one of them is the cause, so nothing was changed.
 The same method did find [why long keys passed the setting](../bugs/disks/long-keys-memory.md).
 
+Two later runs of an optimised build peaked at 145 and 166 MiB.
+
 ## Watched keys
 
 Every copy must keep the same marks, so no node can drop them by itself. An entry that drops them would let a lying leader abort transactions. Refusing `WATCH` at a bound would refuse it for good, since an unwritten mark never goes.

@@ -1,6 +1,6 @@
 # Keeping merges out of the way
 
-> **Speed and scale.** Merges and checkpoints use only idle cores, free space in small steps, and rewrite the oldest run less often. Each takes 1 to 4 ms off the p99 of writes.
+> **Speed and scale.** Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but is off, since it starves I/O.
 
 **Problem.** Stalls, and not CPU, set the rate that keeps p99 within 10 ms. An earlier study found that most of the slowest writes overlapped a slow sync, and that loops lost their cores for 3 to 7 ms. Its trial of `SCHED_IDLE` gained 1.3 times, but could starve a checkpoint.
 It gained nothing from `nice` 19, short slices, direct writes, or deleting no tables.
@@ -13,9 +13,9 @@ Three nodes with 1 GiB and a router shared six cores of a quiet machine. Clients
 | | Writes' p99, ms | p99.9 | Kept |
 |---|---|---|---|
 | Before | 16.5, 15.9, 18.9 | 25, 23, 27 | |
-| The idle class | 12.5, 12.9, 14.5 | 22, 19, 57 | Yes |
+| The idle class | 12.5, 12.9, 14.5 | 22, 19, 57 | Built, and off |
 | Tables are freed 2 MiB at a time | 12.0, 11.7, 10.5 | 17, 17, 15 | Yes |
-| The oldest run is merged once the others equal it, not at a half | 12.8, 10.2, 9.9 | 20, 13, 13 | Yes |
+| The oldest run is merged once the others equal it, not at a half | 12.8, 10.2, 9.9 | 20, 13, 13 | Within a minute of the last such merge |
 | All tables bypass the page cache | 13.0, 13.8, 13.4 | 19, 21, 21 | No |
 | No table is ever deleted | 21.0, 19.6, 12.5 | 57, 50, 20 | No |
 
@@ -34,7 +34,14 @@ Part of the fourth row's gain is work put off beyond the trial's end: merges too
 | **They enter for each 512 KiB of work, and a watcher takes them out** | **Chosen** |
 
 A thread commits, and looks at the loop's lock, outside the class. It stays out once something waits for its work. The watcher looks every 15 ms, and only while a thread is in. If one starves, the class is closed for 60 ms, doubling to 4 s, so a saturated machine behaves as it did before.
-Leaving the class takes a privilege, which the systemd unit grants by `LimitNICE`. A process that lacks it never enters.
+Leaving the class takes a privilege, which a systemd unit grants by `LimitNICE=+0`. A process that lacks it never enters.
+
+## Why the idle class is off
+
+**We had thought only of cores.** Linux derives a thread's I/O class from its CPU class unless one is set, and `mq-deadline` serves idle requests only when it has no others, or after 10 s. The watcher does not see a thread that waits for the disk.
+[On aged data](../measurements/aged-data-against-the-release.md) syncs took up to 5.6 s. A probe beside four readers confirmed it: its median sync took 0.7 ms, 8.4 in the idle class, and 0.9 there with `ionice -c2`.
+
+The cure is one call of `ioprio_set` in each such thread. The project has no unsafe code, and the `ioprio` crate brings an old `nix`, so that choice is open. The other two changes were measured only with the class on.
 
 ## The CPU of merges
 

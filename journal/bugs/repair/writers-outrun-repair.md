@@ -13,7 +13,7 @@
 3. A ration that began with a second image was counted from the start of the last lap. Writers then owed all that they had written since, and **no write succeeded until the image was done.**
 4. Held writes are served oldest first, so a ration can go to writes whose routers have given up. Those are now refused. This was our first guess at cause 3, and no test shows it by itself.
 
-With the first mend alone the script's move ended after 50 and 61 s. With the second, at a load average of 130, it ended after 35 and 45 s, and once not within 100 s.
+With the first mend alone the script's move ended after 50 and 61 s. With the second, at a load average of 130, it ended after 35 and 45 s, and once not within 100 s. With all four, at load averages of 100 to 170, four of eight runs ended within 100 s.
 
 **Why the tests missed it.** Three planted bugs of the ration passed them. A second image came within one tick and ended each test, so no ration ever lasted. A second image now takes 12 s, the tests bound the writers' rate, and some write must succeed in every 10 s.
 
