@@ -23,6 +23,14 @@ pub struct CharterFile {
 }
 
 impl CharterFile {
+    /// As [`Self::save`], but for a path that may have been mistyped: only a charter file, or an empty one, is replaced.
+    pub fn update(&self, path: &Path) -> Result<(), FileError> {
+        if std::fs::read(path).map_or(path.exists(), |old| !old.is_empty() && !old.starts_with(HEADING)) {
+            return Err(FileError::new(path, "it is not a charter file, and is left as it is"));
+        }
+        self.save(path)
+    }
+
     pub fn new(genesis: Genesis) -> Result<Self, CharterError> {
         check_genesis(&genesis)?;
         Ok(Self { lineage: Lineage::new(&genesis), genesis: Arc::new(genesis) })

@@ -74,7 +74,7 @@ fn write_each(files: &mpsc::Receiver<CharterFile>, path: &Path) {
             Err(mpsc::RecvTimeoutError::Timeout) => {}
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }
-        match unsaved.as_ref().map_or(Ok(()), |file| file.save(path)) {
+        match unsaved.as_ref().map_or(Ok(()), |file| file.update(path)) {
             Ok(()) => unsaved = None,
             Err(error) => {
                 tracing::warn!(%error, "cannot keep its own charter file; name another place with --own-charter")
@@ -104,4 +104,11 @@ fn its_own_file_counts_only_if_it_goes_on_from_the_operators() {
     file(1, &[2, 3]).save(&path).unwrap();
     let given = [file(1, &[]), file(1, &[2]), file(1, &[9]), file(1, &[2, 3, 4]), file(2, &[])];
     assert_eq!(given.map(|it| continuation(&it, &path).is_some()), [true, true, false, false, false]);
+
+    std::fs::write(&path, "a disk key").unwrap();
+    let (writer, files) = mpsc::channel();
+    writer.send(file(1, &[2])).unwrap();
+    drop(writer);
+    write_each(&files, &path);
+    assert_eq!(std::fs::read(&path).unwrap(), b"a disk key");
 }
