@@ -206,6 +206,7 @@
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [Checking the aged store, expiry by cut-off, and streamed images](measurements/checking-the-aged-store.md). Reading found no lost data and no id that ends early. It found one way for honest copies to differ: a split during an unfinished restore. Nothing was run.
 - [Checking the feed, restores to a moment and the standby](measurements/checking-the-feed.md). Under faults, the feed, restores and promoted standbys matched what clients were told. Reading the code found a promotion that tears transactions, one that damage blocks, and a leak of `ONCE` ids.
+- [Checking the new write path](measurements/checking-the-new-write-path.md). In 4.3 million commands on real clusters, no client lost an acknowledged write or got a wrong answer. But an honest copy could skip an acknowledged write after a restart, so that only the other copies kept it.
 - [Checking the operators' tools](measurements/checking-the-operators-tools.md). The guide's steps passed twice on 60 nodes, with no wrong answer. Adding, retiring and rolling racks failed no request, but rolling the routers failed about 35. Five bugs were found, and the worst can overwrite a disk key.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
 - [Checking the tests that changed with the feed and the write path](measurements/checking-the-tests-of-the-feed-and-write-path.md). No edit hides a lost write or a wrong answer, and no fault test's limit was raised. The scenarios no longer cover the way in which large clusters replicate, and four smaller things are tested less.
