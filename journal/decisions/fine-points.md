@@ -580,3 +580,190 @@ If a write is among them, it goes on refusing that connection until those replie
 
 No clock is trusted, so the router makes the moment itself. Every node pauses writes, and replies with one hash over the last changes of its copies. The router hashes those replies and a secret into the snapshot's token, and has the nodes resume with the secret. That is the moment.
 Before a range's next write, its leader logs an entry that opens the snapshot. Each copy works the token out from that entry and its own last change. So a leader cannot open the snapshot early, nor after one more write. If any range lacks it, the router drops the snapshot and tries again. After a refusal it goes on dropping until every range has answered, for up to four snapshots of a thread at once; `SNAPSHOT LIST` shows any that a router has left.
+
+## A second cut
+
+The feed, sites and `roll` took the manual past 38,000 words again. These sentences left it then, and each is given under its page and section.
+
+### internals/architecture.md
+
+- **A transaction across tags.** A read across tags takes no locks at first. Each range gives its values, and says whether they have changed since a recent point in its log. If only one range's have, a second look shows that the others have lasted.
+
+### internals/processes.md
+
+- **Short turns.** Work is counted and not timed, so that the simulator sees the same turns as production.
+- **Short turns.** A busy loop waits up to 1 ms between turns, so that each sync and system call serves more requests. With a lone client it does not wait.
+- **Links.** Long messages are cut into frames, so that a ping can overtake an image. A message that finds its queue full is dropped, and its sender retries.
+
+### internals/simulator.md
+
+- **A run.** Half of the faults wait for a step of a move, an election or a recovery, and strike the node that took it.
+- **Model checks.** `data/raft/tests/raft/liar` runs real copies beside a liar that may say anything, in thousands of short random runs. `LIAR_SEEDS=7..8` prints the fewest events with which seed 7 fails.
+
+### internals/storage.md
+
+- **Formats.** The log's files are filled with zeros once and then reused, so that a sync changes no metadata.
+- **Formats.** A table holds up to 32 MiB, in blocks that are compressed with LZ4 where that pays. Indexes are cached and Bloom filters stay in memory, so a row that is not in memory takes one read of the disk. The filters hold tags too, and the last rows of a listed tag are cached. Small rows among large ones have a dense copy. Expired `ONCE` ids are hidden by a date for each range, until a merge drops them.
+- **Encryption.** The unit is a record of the log, a compressed block of a table, or a small file or a list's record.
+- **Memory.** A node knows of the others by their addresses in the charter when it starts: those with its own host name, or with an IP address of the machine.
+
+### internals/testing.md
+
+- **Testing.** Clusters of real processes take turns, one for every four cores, across all of a user's checkouts.
+- **Fault tests.** Each fault of a process, a network or a disk strikes the leader of the hottest key twice: once in a quiet cluster, and once amid moves and splits.
+- **The tests can fail.** A word of a check, such as `scenarios` or `drill`, selects all its trials.
+
+### internals/tour.md
+
+- **How any process runs.** A copy has no timer, so an idle one costs nothing. One with more to do asks the scheduler to call it again.
+- **A write.** An `UNKNOWN` write must not land after the client's next one. So each write also tells its range the lowest number that the router still wants run, and the range refuses any below it.
+
+### operate/alerts.md
+
+- **Alerts.** `last_seen_ms` is when approvers heard the last report, by the date of the machine that asks, so a wrong date hides no alert.
+
+### operate/backup.md
+
+- **Verifying.** A backup's `manifest` lists its `parts`, one for each range, with their BLAKE3 hashes. It is written last, so an interrupted backup never looks whole. The code lists the other objects.
+- **Restoring.** By calculation, 40 TB then take two hours on 450 nodes, if `--share` spreads the command over 170 cores.
+- **Taking one.** The first run may still be alive: both then print the same digest.
+
+### operate/bench.md
+
+- **`countersign bench`.** Percentiles are rounded up by at most 1%.
+- **`countersign bench`.** `--workload transfers` pays between customers and banks, and `--transfers 33` makes a third of the realistic load's writes such payments. Each run has balances of its own, and reads them all back at the end.
+- **Between builds.** That leaves out sockets, TLS, the disk and waits for memory, but gives the same count on a busy machine.
+- **Against etcd and Valkey.** It first finds the highest rate, in steps of 15%, that keeps p99 within 10 ms for 30 s when each request is sent as it falls due. It then finds the peak, with requests sent in batches.
+- **`countersign bench`.** To load from several machines, preload once, and give each the same flags with `--start-at` and `--json`. `--merge` then adds up their histograms exactly.
+
+### operate/cli.md
+
+- **The `countersign` command.** If `dev` itself is killed, its processes go on until the next `dev` in that folder stops them.
+- **Asking the cluster.** `locate` names a range's usual leader, so another may be leading for a while after a failure.
+
+### operate/monitoring.md
+
+- **The console.** The page opens with four answers: whether data is safe, whether clients are served, who is accused, and when repair ends.
+- **The console.** Press `/` to search the command log for a key (`key account:17`), a range (`range 17`), a member (`n3`), a rack (`r3`), an operator (`ada`) or a block (`#17`). Write a key's other bytes as `\xNN`.
+- **The webhook.** A warning that keeps returning stays open until it has been gone for a minute.
+
+### operate/performance.md
+
+- **Speed.** At the realistic peak, the p99 of writes was 21 to 30 ms, against Valkey's 138 to 194.
+- **Single parts.** `scripts/overload`, `scripts/aged-data`, `scripts/efficiency` and `scripts/growth` measure overload, data larger than memory, CPU at low rates, and a year of appends and purges.
+
+### operate/outages.md
+
+- **Going on without a silent voter.** It lives in memory, so it outlasts the process but not the machine. Before the node acknowledges a write, it notes there how far its log has been synced. After a crash, it compares the log with that note.
+- **Going on without a silent voter.** If A finds that record after a reboot, it also has everything before it, and so every write that it ever acknowledged to C.
+- **Two processes with one key.** The process at A's address in the charter keeps its links. The other is refused, and says so in its log.
+- **Leaving a node out.** Each node decides that for itself, and logs `it goes on without a peer`.
+
+### trust/command-log.md
+
+- **Blocks.** The header holds a digest of the resulting map, and a Merkle root of the block's orders. So a copy can check a single order from the header, those signatures and a Merkle path, which together are the order's *warrant*.
+- **Checkpoints.** Approvers keep every block. They check old ones in the background, and fetch damaged ones from each other.
+- **The coordinator's turn.** Repairs are timed apart from other moves, so keeping busy does not help it. Nor does going slowly: it loses
+- **After an epoch.** Each node reports in the log the ranges that the new map lacks, and the map adopts them once most of their voters agree. That usually takes a few seconds, and `audit --list` shows each.
+
+### trust/drills.md
+
+- **Drills.** With `--json`, `attempts` and `took_effect` count the harmful acts, `reported_after_ms` is the longest wait for an alert, `details` lists each act, and `problems` says what else failed. `figures` has `repaired_after_ms`, which you can compare with that of `honest-repair`.
+- **Drills.** A drill that never reached the check that it is about would pass too. So `scripts/planted-bugs drill` removes those checks from a scratch copy of the source, and fails unless each drill then takes effect.
+- **Drills.** - Some need at least two more nodes than copies, and three more with `--during-rack-loss`. `dev`'s default cluster fits all.
+- **Drills.** `forged-snapshot` then leaves out its last act, which pauses two nodes for a moment.
+
+### trust/placement.md
+
+- **Windows and caps.** When a node dies, it drops out of the ranking, and the next one enters the window.
+- **Windows and caps.** The honest coordinator sends each copy to the emptiest node allowed, and balances when a node is more than about 1% from its share.  Every node thus shares ranges with nearly every other, which makes repair fast.
+
+### trust/promises.md
+
+- **Trials.** Each run ends by judging records with planted lies, and fails unless it catches them all. It can also be run against planted bugs.
+
+### trust/rules.md
+
+- **Steps.** If another voter dies meanwhile, or its fellows find it stalled, it takes C's place as the one that leaves.
+- **Skips.** A repair may pass over a destination that is under a maintenance hold without trying it. Other moves are not ordered to a node that has never started.
+- **Merges.** 1. Every voter of both ranges measures its own copy, and says so in the log. 2. The upper range moves to the lower one's nodes, by ordinary moves. 3. The upper range *freezes*, and the lower one *absorbs* it. No data is copied, and requests wait meanwhile.  The lower range gives up if that has taken a second, and the upper one then serves again.
+
+### trust/second-opinions.md
+
+- **How an answer is checked.** The two copies that answer a read do so at slightly different moments, so a write can come between them. If they do not match, the router therefore asks again. If they still do not, it has the leader put the read in the range's log, where every copy answers at the same entry. Only a difference there counts as a disagreement, so a read that races a write accuses no one.
+- **The agreed image.** A new copy has nothing to lose, so it need not wait while all the range is hashed. It takes each piece from one voter and that piece's hash from the other, and starts again as above if they differ.
+- **Refusals.** A range that is down cannot cancel anything. So after a refusal, or 300 ms without hearing most of a range's voters, the router first *offers* a write with no seal. No honest copy runs that, so its refusal is true. If the leader would take it, the seal follows a round trip later.
+- **Seals and confirmations.** Say that the leader changes `SET balance 70` to `SET balance 7000`. The seal no longer fits, so the followers refuse the entry, report `forged-write` and elect another leader. If the leader changes the reply instead, it has no confirmation for that reply. The router reports `false-answer`, and its client gets `UNKNOWN` or `TRYAGAINLATER`.
+- **Settling a dispute.** With `--json`, `disputes` gives each one's `id`, `range`, `row` and `versions`, and the nodes that are `unheard`.
+- **The agreed image.** If the two hashes differ and no third voter can break the tie, the leader finds the rows that differ and opens a dispute. D then takes an image without those rows.
+
+### use/clients.md
+
+- **Limits.** The finer bounds and their reasons are in the `limits.rs` of the protocol, the sockets and the routing.
+- **Overload.** A lone small command skips the line. So does a user on one host that asks for under half of an equal share, and a connection that sends far less than the busy ones.
+
+### use/snapshots.md
+
+- **How it works.** The token is a hash over every range's last change, so a lying leader cannot open the snapshot earlier or later. If any range lacks the snapshot, the router drops it and tries again.
+
+### use/ledgers.md
+
+- **A settlement account that lasts.** At 5,000 postings a second a book holds about 30 MB, far below a tag's limit. What stays for good is two small keys a minute.
+
+### internals/architecture.md
+
+- **Folders.** A crate with many bounds keeps them in its `limits.rs`, each with its reason.
+- **A failover.** Leadership returns when the trouble has passed, or minutes later if it recurs or the cluster is large.
+
+### internals/tour.md
+
+- **A write.** At the end of the turn, it goes to the leader's node with all other commands for that node.
+- **A read.** When the row is cached, both nodes answer in place, with the other reads of the same message. Any other read is decoded and evaluated as a command.
+
+### internals/simulator.md
+
+- **A run.** Meanwhile operators drain nodes, rotate keys and sign for single sources that cannot have been altered, and in some seeds a coordinator or an approver lies.
+
+### internals/testing.md
+
+- **Writing a test.** It takes ports that no other test has, from 22000 or `COUNTERSIGN_FIRST_PORT`.
+- **Bugs and known issues.** A fix takes its script off that list, or the mark off its test, and its entry out of the known issues.
+
+### internals/processes.md
+
+- **Links.** A release that changes a message adds one, and translates for the one before in `Protocol`.
+
+### operate/cli.md
+
+- **Asking the cluster.** A reason that one approver alone gives is in its `alone_says`, under `approvers`
+
+### operate/performance.md
+
+- **Speed.** Reads had a lower p99 than writes in every trial.
+- **Aged data.** An aged payment takes each of its three nodes 40 µs, and a cold operation as much. So allow
+
+### operate/planning.md
+
+- **On real hosts.** `scripts/rehearse-systemd` tries all the units on a disposable machine.
+
+### trust/command-log.md
+
+- **Following.**  Two processes whose heads conflict exchange their signed headers, which prove a fork or a forgery.
+
+### trust/second-opinions.md
+
+- **Second opinions.** Say that a balance of 1000 turns into 9000 on the leader. A client reads it, and the follower's answer does not match the leader's. The router has all three copies answer. Two say 1000, so the leader's copy is reported and rebuilt from them. No client ever sees 9000.
+- **How an answer is checked.** If both followers differ from it, it hands over to one of them.
+
+### use/clients.md
+
+- **Which clients resend writes.** `valkey-cli` works too, and so does `valkey-benchmark` with `-t ping,set,get,incr`.
+
+### use/snapshots.md
+
+- **How it works.** No range opens a snapshot while a transaction that it has committed is unfinished elsewhere. So nodes first pause such commits, for at most 250 ms, until the earlier ones have ended.
+
+### trust/placement.md
+
+- **What this does not stop.** In a model of 120 nodes, that gave nine of them 7 times chance's part of what was left.
+- **What this does not stop.** With 9 nodes of 120, about 3 draws in 100 give the attacker two nodes of the window.
