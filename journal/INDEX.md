@@ -79,6 +79,7 @@
 ## Decisions: speed and scale
 
 - [A node whose network is full](decisions/a-full-network.md). One machine with seconds of queue failed 1% of a 450-node cluster's requests. Timeouts no longer follow the slowest peers, and an old answer is no sign of life.
+- [A leaner write, and why it is not lean enough](decisions/a-leaner-write.md). A dozen changes took a write's peak from 30% below the last release to about 19% below. Every target is missed, and no single cost is left that is large.
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
 - [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
