@@ -4,6 +4,7 @@
 
 ## Decisions: checking
 
+- [A guard for each fixed bug](decisions/a-guard-for-each-fixed-bug.md). Each bug script that CI does not run names a Rust test of its cause, and a lint keeps that list true.
 - [A liar in the simulator, in Raft's tests and in the drills](decisions/a-liar-in-every-check.md). Twins of the real node lie in any protocol, and a liar with no program finds what twins do not. What each found, and what is still open.
 - [A quick check, and tests on builds that are fast to make](decisions/a-quick-check.md). Two tiers, cargo-nextest in place of our own runner, and no fat link-time optimisation in any check.
 - [What the code assumes of others](decisions/assumptions.md). What the code assumes of its libraries.
@@ -13,12 +14,13 @@
 - [Checking answers from two copies](decisions/checking-two-copies.md). Alterations without exemptions, and why kin wait for a third copy. **Later reversed in part.** Kin are gone.
 - [The time that every check takes](decisions/ci-time.md). Steps side by side. **Later reversed in part.** Test programs now run side by side too.
 - [Drills, and what they found](decisions/drills.md). How a drill knows what it achieved.
-- [The real log and store on faked sectors](decisions/faked-sectors.md). One file interface, a file system in memory, and a scheduler that runs one thread at a time. The cluster's simulator does not use them yet.
+- [The real log and store on faked sectors](decisions/faked-sectors.md). One file interface, a file system in memory, and a scheduler that runs one thread at a time. One mode of the cluster's simulator runs on them.
 - [Fine points that the manual leaves out](decisions/fine-points.md). Why the manual was cut, and the exact bounds, special cases and past runs that it no longer states.
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
 - [A model check that keeps the accounts](decisions/model-with-accounts.md). Raft's exhaustive model forgets what guards against a liar. A second, small one runs three whole copies through every order of a few writes and faults.
 - [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
 - [Checking one order for all tags](decisions/one-order-for-all-tags.md). The simulator looks for a cycle, and the judge of real processes for an order.
+- [RESP in the simulator](decisions/resp-in-the-simulator.md). `--mode resp` sends pipelines to the real sessions while the cluster fails. 540 seeds found no wrong answer.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.
 - [Simulated outages, new keys, and what "whole" means](decisions/simulated-outages.md). Timed probes the moment that a range is called whole, and one definition of that. **Not met:** 121 of 100,000 seeds fail.
 - [What the simulator found](decisions/simulator.md). Storms with calms between them, and the bugs that they found. **Later reversed in part.** Its hand-written models and kept seeds are gone.
@@ -26,6 +28,7 @@
 - [Tests that failed only sometimes](decisions/steady-tests.md). The cause of each, and checkpoints that are paced by merging.
 - [Stray messages, and one source's word](decisions/stray-messages.md). Screen every message for its key, its head and its question, and agree each shown field by itself.
 - [Cutting the manual](decisions/the-manual.md). A page keeps what a reader acts on or must believe, and the code keeps its own numbers.
+- [Full disks, polls of voters and test clusters: what was merged](decisions/what-was-merged.md). The second voter's signature and the start of a role are now written once. Three wider merges each made the code longer, and are kept as patches.
 
 ## Decisions: links and operators
 
@@ -47,6 +50,7 @@
 
 ## Decisions: routers and commands
 
+- [A backlog of payments with busy customers](decisions/a-backlog-of-payments.md). Batches that overlap gather behind the widest one, which doubles their rate.
 - [An access log that holds](decisions/a-log-that-holds.md). A command is logged before it is queued, or refused.
 - [Declined payments, and an account that never fills](decisions/declined-and-settled.md). A refusal is noted before it is reported, and a busy account has a tag for each minute.
 - [Deleting a span under an open snapshot](decisions/deleting-spans.md). Old values are copied aside first, and then the span goes at once.
@@ -80,10 +84,13 @@
 
 - [A node whose network is full](decisions/a-full-network.md). One machine with seconds of queue failed 1% of a 450-node cluster's requests. Timeouts no longer follow the slowest peers, and an old answer is no sign of life.
 - [A leaner write, and why it is not lean enough](decisions/a-leaner-write.md). A dozen changes took a write's peak from 30% below the last release to about 19% below. Every target is missed, and no single cost is left that is large.
+- [Where a payment's time goes](decisions/a-payments-time.md). At 20,000 transfers a second, all six nodes' loops are about 95% busy, and a payment waits for ten of their turns. Neither other gaps nor touching memory sooner helped. The goal of 10 ms is still missed.
+- [A slow voter beside a lost one](decisions/a-slow-voter-beside-a-lost-one.md). With one voter lost, a round trip of 600 ms to another stopped the range until its repair. The slow node now misses the lost one sooner, and the sound one waits for the slow one.
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
 - [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
+- [What clients wait for during a repair](decisions/clients-during-a-repair.md). Mostly for a core. No change that we tried kept their p99 within twice the usual, and each cost repair speed, so none is kept.
 - [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. The gap is back for large clusters. Both targets are missed.
 - [A replay fetches its rows ahead](decisions/cold-restarts.md). Reading threads run ahead of the replay, and a node whose writes wait for the disk keeps a shorter log.
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
@@ -91,14 +98,20 @@
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
+- [Keeping new locks only in a hash table](decisions/hashed-locks.md). Rejected: the trees of locks were a seventh of a node's profile, and taking them out gained nothing.
 - [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.
-- [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but is off, since it starves I/O.
+- [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but starved I/O, and was taken out.
+- [A router serves its nodes between its clients](decisions/nodes-between-clients.md). Under mixed traffic it takes about 0.7 ms off the median write, and about 1 ms off the p99 of an ordinary moment. Stalls still set the p99 of a whole run, so no higher rate within 10 ms is shown.
+- [One packet in flight on a congested link](decisions/one-packet-in-flight.md). Nothing made a large cluster send fewer packets to a machine that could not carry them, so its queues grew for seconds. A link whose probe is late now uses Nagle's algorithm.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
+- [Letting streaming clients' sockets rest](decisions/resting-sockets.md). A router served a quarter of its streaming sockets in each turn. That cost the nodes' loops a tenth more CPU, and did not raise the rate within 10 ms. So it was taken out.
 - [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
+- [Snapshots and slow leaders](decisions/snapshots-and-slow-leaders.md). In a large cluster, slow nodes hold first and may pause for longer. That cures staged failures on 12 nodes, and has not run at full size.
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
+- [The stalls under payments were the generator's](decisions/stalls-under-payments.md). `bench` began its schedule before its 2,000 connections had logged in, and a busy router took seconds to work that backlog off. It now connects first. Processes also enlarge their table of descriptors at their start.
 - [A new copy's image is streamed](decisions/streamed-images.md). One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 - [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
 - [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
@@ -111,13 +124,14 @@
 - [Balances among records](decisions/balances-among-records.md). A table keeps a dense copy of its small rows, and its filters are asked without a search. That cut a posting's reads of the disk by two thirds. **The target for postings is still missed.**
 - [Data larger than memory: the allocator, and reads from the disk](decisions/cold-reads.md). Memory that was not counted, and reads from the disk. **Later reversed in part.** Short turns replaced its way of leaving the loop.
 - [Ending ids by a date](decisions/cutting-off-ids.md). One entry ends all of a range's expired `ONCE` ids. The store hides them, and merges drop them.
-- [Encryption at rest](decisions/encryption-at-rest.md). AES-256-GCM under a key of each file's own, converted in place, with no keyring. **Not shown:** that it costs at most 3%.
+- [Encryption at rest](decisions/encryption-at-rest.md). AES-256-GCM under a key of each file's own, converted in place, with no keyring. The cipher takes 2 to 4% of a node's CPU. **Not shown:** that no load loses over 3%.
 - [Erasing a retired node](decisions/erasing-a-retired-node.md). It deletes its folders once the approvers refuse its key after a drain.
 - [An even hour, and memory within its setting](decisions/even-store.md). Cold rows come from threads, memory goes back early, and deleted stretches are cut out.
 - [Getting out of a full disk](decisions/full-disks.md). Room that is kept for deleting.
 - [Memory for the node](decisions/memory-for-the-node.md). One derived account, room as a part of what is free, and replies that are paged locally.
 - [The state store: our own tree over lsm-tree's tables](decisions/state-store.md). Our own tree over a library's tables. **Later reversed in part.** The tables are now our own too.
 - [Choosing the store again](decisions/store-again.md). Our own tree stays, after a fair comparison with RocksDB and Fjall.
+- [The tenth minute, and what bounds it](decisions/the-tenth-minute.md). Aged payments, postings and cold reads run about 1.4 to 1.6 times as fast as in `5afc9e75`, and expiry adds 4%. **Not met:** 47,000 payments, 30,000 postings, or 40,000 cold operations within 10 ms.
 - [Telling a torn log from a damaged one](decisions/torn-or-damaged.md). Telling a crash from a flipped bit in the log.
 - [Telling whose a data folder is](decisions/whose-folder.md). A stamp for the cluster and the member.
 
@@ -198,15 +212,19 @@
 
 ## Measurements
 
+- [1,000 nodes and a million ranges](measurements/1000-nodes.md). The cluster started, repaired a lost rack, and lost no write. It missed every target: about one request in 1,000 failed at a twelfth of the intended load, and no snapshot was made.
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
+- [Checking gathered payments under faults](measurements/checking-gathered-payments.md). Eleven runs of `0dae5f2e`, with 171,561 payments, 272 faults and six drills, showed no loss, wrong answer or crash. The machine was so crowded that they say little about service. An `MGET` of 400 busy accounts nearly always ran out of time.
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [Checking the aged store, expiry by cut-off, and streamed images](measurements/checking-the-aged-store.md). Reading found no lost data and no id that ends early. It found one way for honest copies to differ: a split during an unfinished restore. Nothing was run.
 - [Checking the feed, restores to a moment and the standby](measurements/checking-the-feed.md). Under faults, the feed, restores and promoted standbys matched what clients were told. Reading the code found a promotion that tears transactions, one that damage blocks, and a leak of `ONCE` ids.
+- [Checking the last changes](measurements/checking-the-last-changes.md). Five short runs of `c8314abe` showed no loss, wrong answer or crash in 2.3 million replies. One changed check is looser than it needs to be. The last build, `ecb0a14a`, was not run.
+- [Checking the last fix](measurements/checking-the-last-fix.md). Five runs of `31baf0c3` and two of `9878d14a` on real processes showed no loss or wrong answer. At the first, two of five voters traded the lead in 7 of 150 staged cases. The second ends that, but adds a stall: a key that is altered on a leader cannot be read for as long as that leader gets no manifests.
 - [Checking the new write path](measurements/checking-the-new-write-path.md). In 4.3 million commands on real clusters, no client lost an acknowledged write or got a wrong answer. But an honest copy could skip an acknowledged write after a restart, so that only the other copies kept it.
 - [Checking the operators' tools](measurements/checking-the-operators-tools.md). The guide's steps passed twice on 60 nodes, with no wrong answer. Adding, retiring and rolling racks failed no request, but rolling the routers failed about 35. Five bugs were found, and the worst can overwrite a disk key.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
@@ -217,28 +235,43 @@
 - [What one history costs in speed](measurements/cost-of-one-history.md). The realistic peak fell by 28%, with encryption and read leases included. The target was a tenth at most.
 - [What the change feed costs](measurements/cost-of-the-feed.md)
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
+- [Every command, beside the last release](measurements/every-command-again.md). Most commands take what they took in `5afc9e75`, or up to twice that. Nothing stood out enough to mend.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
+- [One history and the other wrong answers, against their targets](measurements/one-history-against-its-targets.md). The protocol and the fixes were built. The target for speed was missed, some seeds fail, and honest clusters have one new way to stop.
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
 - [What each release changed, in full](measurements/past-releases.md). The long lists that the changelog sums up.
 - [Past runs](measurements/past-runs.md). The manual keeps each method, and the figures of earlier builds are here.
+- [Performance between the releases](measurements/performance-between-releases.md). Figures of several builds up to and after `5afc9e75`, which the manual held until the last build was measured.
 - [Running the planted bugs of the store and of repair](measurements/planted-bugs-of-the-store.md). The store's tests caught all 14 of their bugs. Those of repair missed four of eight, and mending them found two faults of the product.
-- [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
+- [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** The last run caught all 527 bugs, though 2 of its 601 trials missed and 3 did not end. No one whole run has passed.
 - [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
 - [Reading and replaying the feed](measurements/reading-and-replaying-the-feed.md). At 100,000 writes a second a record is readable within 1.5 s at p99. A restore replays 270,000 plain writes a second, but only 50,000 transfers.
+- [Reading the newest code, and staging what it suggested](measurements/reading-the-newest-code.md). No acknowledged write was lost and no value was wrong in 97,752 payments and 302 snapshots under 52 faults. A payment could get another client's `TAGFULL`, which is fixed. A resent `SNAPSHOT CREATE` leaves a snapshot open.
 - [What reads cost after reads across tags were rebuilt](measurements/reads-again.md). Payments are level with `5afc9e75` again. Mixed traffic is still a third below it, and the target of twice is missed by far.
+- [Routers that start under load](measurements/routers-that-start-under-load.md). No request failed in 16 starts on one machine. The failures at 450 nodes came while warm routers failed requests too, so they show no fault of a start.
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)
 - [New seeds with payments](measurements/seeds-with-payments.md). 2,110 new seeds of a planned 20,000. None lost a write or gave a wrong answer, and two took a needless image.
 - [Each change to the write path, by itself](measurements/switches-drawn-by-the-clock.md). Separate runs differ by 20%, which hid every change. Switches that flip every 50 ms inside one run show them to within a few percent.
+- [The targets since `5afc9e75`](measurements/targets-after-format-5.md). The features were built. Nearly every target for speed and scale was missed, and mixed traffic is slower than in `5afc9e75`.
+- [The guide waited for a waiver that was not needed](measurements/the-guide-waited-for-a-waiver.md). The test of the operator's guide hung now and then. Its staged outage killed a node that could be empty, and an empty node does not count towards the limit on deaths.
+- [The last build, against `5afc9e75`](measurements/the-last-build.md). On aged data it serves 1.3 to 2 times as much as the release, and on data in memory 0.7 to 0.9. Both builds failed some requests under minutes of payments at peak.
+- [The last build's long checks](measurements/the-last-long-checks.md). Someone who wrote none of the code ran a soak, the rolling upgrade, three installations and the fixed bugs' long scripts. Nothing was lost, and no answer was wrong. Five scripts failed on an overloaded machine, and held when they were run again.
+- [The last seeds](measurements/the-last-seeds.md). Of 20,000 new seeds on the last build, 24 failed. On ten earlier builds, 94 of 65,626 did. None showed a client a wrong answer. Two showed an honest copy that went wrong, and are fixed. In a third, which is open, a copy with an altered row differs in a snapshot's id.
 - [A third attacker](measurements/third-attacker.md). The same test after the second round of fixes. **It still won:** seven kinds of message raise no alert.
+- [Tracing the stalls on cold data](measurements/tracing-the-stalls.md). On a quiet machine writes' p99.9 is under 5 ms at the design's rate. Stalls of 300 to 450 ms came back only on a crowded one, where the loops had no core.
+- [Transactions against all that was asked of them](measurements/transfers-again.md). Every promise about answers has a test, and one bank takes 20,000 to 40,000 payments a second. The four other targets for transfers are still missed.
 - [What a transfer costs](measurements/transfers.md). A transfer across tags is three entries, and costs more than the outbox did. One bank takes about 40,000 a second, and most targets are missed.
+- [Two tests that raced with placement](measurements/two-tests-that-raced.md). Each failed once in a whole run of the checks, because the coordinator did something legal that the test had not allowed for. One needed another set-up, and the other had found a bug.
+- [Upgrading from format 5, and installing](measurements/upgrading-from-format-5.md). Someone who wrote none of the code followed the changelog, killed `5afc9e75` in mid-action, ran the fixed bugs' long scripts and installed the program. Nothing acknowledged was lost. One fixed bug had come back.
 - [Where this round's speed went](measurements/where-the-speed-went.md). Each suspect was switched off by itself. Atomic `MGET` cost the most, then reads that wait for owed writes, then two syncs in a row. Most of the loss is waiting, and not work.
 
 ## Bugs: backups
 
 - [`backup create` exited 0 with no backup](bugs/backups/backup-exits-0-unfinished.md)
 - [An incremental backup built on a base whose parts were cut short](bugs/backups/base-cut-short.md)
+- [One missing piece kept a standby closed](bugs/backups/damaged-beat-blocks-promotion.md)
 - [A router that dies while it makes a snapshot can leave it open](bugs/backups/dead-router-leaves-snapshot.md)
 - [A dropped recipient could read balances from later backups](bugs/backups/dropped-recipient-reads-backup.md)
 - [An epoch on a log that was behind brought a revoked key back](bugs/backups/epoch-restores-revoked-key.md)
@@ -318,6 +351,7 @@
 - [A sound access log was blamed for an outage](bugs/clients/outage-gets-nolog.md)
 - [After an outage, a long pipeline hung on its own refusals](bugs/clients/outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](bugs/clients/outage-hangs-pipeline-of-transactions.md)
+- [A follower gave no disclaimer for a write that it was about to forget](bugs/clients/past-wrong-date-fails-writes.md)
 - [A write took effect with some of its keys missing from the access log](bugs/clients/paused-log-loses-writes.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](bugs/clients/pipeline-of-purges-refused.md)
 - [Pipelined deletes removed keys that were never logged](bugs/clients/pipelined-delete-unlogged.md)
@@ -344,6 +378,7 @@
 - [Writes overtook one that had failed](bugs/clients/tryagain-leaves-a-gap.md)
 - [A purge that got UNKNOWN deleted later writes](bugs/clients/unknown-delrange-lands-late.md)
 - [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
+- [A read of several tags was limited by what their range held](bugs/clients/wide-read-limited-by-range.md)
 - [Three small faults of a session](bugs/clients/write-once-refusal-unlogged.md)
 
 ## Bugs: command log
@@ -419,6 +454,7 @@
 - [Large deletes came faster than a full disk could drop them](bugs/disks/many-deletes-outrun-merges.md)
 - [A start with 36,000 copies on a node took up to minutes](bugs/disks/many-ranges-start-slowly.md)
 - [A range stopped when its followers' memory was cut during an outage](bugs/disks/memory-cut-in-outage.md)
+- [A small node passes its memory while it catches up](bugs/disks/memory-while-catching-up.md). A copy that catches up beside a dead voter hoards up to 12 MiB of entries, and each checkpoint saves them as one row. A node of 128 MiB reached 163.
 - [A file under the old key returns after a conversion](bugs/disks/old-key-returns-after-conversion.md)
 - [Reads that worked hid one that hung](bugs/disks/one-table-hangs.md)
 - [Rows that shorter ones replaced kept their space](bugs/disks/overwritten-space.md)
@@ -501,6 +537,7 @@
 - [An alert lost the key on which copies differed](bugs/operators/repeat-hides-the-key.md)
 - [The advice for waiting copies led nowhere, or made things worse](bugs/operators/retire-ends-wait-for-voter.md)
 - [A retired member's alerts hid those of its namesake](bugs/operators/reused-name-hides-alert.md)
+- [Two proposals together stopped ranges](bugs/operators/separate-rotations-stop-ranges.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](bugs/operators/sign-reviews-against-rival-charter.md)
 - [Submitting a split again failed while it was under way](bugs/operators/split-not-repeatable.md)
 - [Errors quoted secrets](bugs/operators/tls-key-in-log.md)
@@ -545,6 +582,7 @@
 
 - [A repair skipped its only destination for ten times `dead_after`](bugs/repair/blamed-learner-skipped.md)
 - [A voter behind a slow link never caught up](bugs/repair/catch-up-slow-link.md)
+- [One of five copies leaves a lost site](bugs/repair/copy-leaves-lost-site.md)
 - [A copy that had been cut off took a second image](bugs/repair/cut-taken-for-slow-replay.md)
 - [A drain never ended beside a node that its peers could not reach](bugs/repair/drain-blocked-beside-cut-node.md)
 - [A drained node that was killed as soon as `wait` ended never erased its data](bugs/repair/drained-node-killed-keeps-data.md)
@@ -552,6 +590,7 @@
 - [A retired node's erasure left its map and its reports](bugs/repair/erasure-leaves-small-files.md)
 - [Ordinary work raised alarms](bugs/repair/false-alarms.md)
 - [A voter took an image for a step that it could not check](bugs/repair/image-for-an-outdated-step.md)
+- [A streamed image was joined from two entries](bugs/repair/image-of-two-entries.md)
 - [A repair stopped its range while both survivors sat out](bugs/repair/joining-leader-lacks-witness.md)
 - [A follower replayed writes with large replies at a crawl](bugs/repair/large-replies-slow-catch-up.md)
 - [A move stayed open for good](bugs/repair/move-stays-open.md)
@@ -562,15 +601,18 @@
 - [A paused holder made a copy begin its image again](bugs/repair/paused-holder-ends-stream.md)
 - [A range stopped for good in or after a move](bugs/repair/range-stops-after-move.md)
 - [A repair over a slow link sent its data six times](bugs/repair/repair-slow-link.md)
+- [An altered outcome leaves two holders unable to agree on an image](bugs/repair/resolved-names-differ.md)
 - [A drained node could not erase its data with the current charter file](bugs/repair/retired-node-keeps-data.md)
 - [Retired nodes stretched every timeout](bugs/repair/retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](bugs/repair/retirement-erases-kept-writes.md)
 - [A second image, after a round was given up for one at an earlier index](bugs/repair/second-image-after-an-earlier-round.md)
 - [Repairs that took a second image](bugs/repair/second-images.md)
 - [An emptied disk regained four copies in three seconds](bugs/repair/slow-refill.md)
+- [A slow repair named sound nodes](bugs/repair/slow-repair-names-sound-nodes.md)
 - [Reverse listings kept a range from splitting](bugs/repair/split-at-range-end.md)
 - [A queue's range never split again](bugs/repair/stale-split-key.md)
 - [A drained node that was down at its retirement erased the writes that it kept](bugs/repair/stopped-node-erases-kept-writes.md)
+- [A copy gives up a stream that could go on](bugs/repair/stream-given-up.md)
 - [A node that had missed the end of its drain erased the writes that it kept](bugs/repair/undrained-node-erases-kept-writes.md)
 - [Nodes that had never run used up the limit on deaths](bugs/repair/unstarted-nodes-block-repair.md)
 - [Writers outrun a very slow new copy](bugs/repair/writers-outrun-repair.md)
@@ -581,10 +623,13 @@
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](bugs/replication/discarded-branch-node-refuses-start.md)
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
 - [A dropped write was not reported if its copy came back quickly](bugs/replication/doubt-logged-after-the-drop.md)
+- [An honest copy applied a write in another entry's place](bugs/replication/dropped-entry-applied.md)
 - [An emptied disk passed for a new one](bugs/replication/emptied-disk-passes-for-new.md)
 - [Five seeds that failed before one history](bugs/replication/five-old-seeds.md)
 - [A read that was retried too often shunned its only follower](bugs/replication/forgotten-challenge-stalls-a-read.md)
 - [A forgotten term was used again, and a dropped write was not kept](bugs/replication/forgotten-term-used-again.md)
+- [A voter that has missed heavy entries cannot stand in](bugs/replication/heavy-entries-stop-a-preview.md). A range stopped when one voter died while another owed it hundreds of purges, or of writes with large replies. The links of its preview were further apart than it had room for.
+- [A follower that another held up was reported too little, and too much](bugs/replication/held-up-follower-misreported.md)
 - [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
 - [A leader could end ids early](bugs/replication/leader-ends-ids-early.md)
@@ -613,6 +658,7 @@
 - [A lying leader could hide a write behind a split](bugs/replication/split-hides-a-write.md)
 - [A range stayed stopped after its liar was revoked](bugs/replication/stopped-after-revocation.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
+- [A range stopped for good after restarts amid two short terms](bugs/replication/two-short-terms.md)
 - [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)
 - [A lying node could stop a range for good by using up its terms](bugs/replication/used-up-terms.md)
@@ -626,3 +672,4 @@
 - [An upgrade beside a down node had a sound disk called old](bugs/upgrades/upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](bugs/upgrades/upgrade-in-restore-expires-ids.md)
 - [After a clean stop of 0.3.0, ranges waited for operators if one node did not return](bugs/upgrades/upgrade-laggard-waits.md)
+- [The upgrade lost a write that had a new number](bugs/upgrades/upgrade-skips-a-renumbered-write.md)

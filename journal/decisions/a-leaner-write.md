@@ -29,7 +29,7 @@ The rows for plain values and for 30 nodes ran meanwhile on other cores, with da
 | At 20,000 | 5.0; 4.8; 4.3 | 11.7; 6.4; 11.0 | |
 | At 30,000 | 8.9; 11.0; 7.0 | 43; 17; 29 | 10 at 60,000 |
 
-So within 10 ms, mixed traffic is at about 0.7 of the release, payments are level as far as these steps show, and 30 nodes are at 0.5 to 0.7. Both builds stall under payments from 45,000 on, which we did not trace.
+So within 10 ms, mixed traffic is at about 0.7 of the release, payments are level as far as these steps show, and 30 nodes are at 0.5 to 0.7. Both builds seem to stall under payments from 45,000 on, which was [the generator's fault](stalls-under-payments.md).
 
 ## The roofline
 
@@ -77,3 +77,34 @@ These had one run of 3 s each, with 512 writes in flight, where the build withou
 
 A batch still takes twelve calls on three copies, each of 3,416 bytes and with a dozen lists of its own. Only fewer batches can change that: one log for all the ranges that share a leader and its followers, as the skeleton has.
 That would serve three nodes, and do little for 450, where few ranges share all three.
+
+## A second look, which gained nothing
+
+[A patch](a-leaner-write.patch) has the switches. None was kept.
+
+**No gap between syncs.** These are three runs of 5 s of mixed traffic on a quiet machine. A second cluster ran on its other cores. That was a mistake: peaks rose by about a quarter whenever it had ended, so we do not compare them.
+
+| A write's median, and p99, ms | With the gap | Without |
+|---|---|---|
+| 130,000 a second, on a disk | 4.9, 9.9; 8.2, 124; 5.4, 10.4 | 6.3, 11.3; 6.0, 11.6; 6.2, 12.3 |
+| 180,000, on a disk | 5.2, 11.5; 8.5, 30; 5.8, 13.1 | 11.0, 130; 6.8, 16.1; 7.9, 29 |
+| 180,000, in memory | 6.5, 20; 7.4, 131; 6.8, 27 | 8.7, 24; 7.4, 30; 8.2, 102 |
+
+So the gap stays. A write was no quicker with no disk at all. The router's threads were 91 to 96% busy, and the nodes' loops 54 to 79%.
+
+By reading the code, a write waits for five turns of nodes' loops: the leader takes it, the leader's sync ends, a follower hears that, it gets the other's promise, and the leader gets the acknowledgment, with one more if the follower's own sync ends last. The release needed four.
+
+**No early entries while a turn writes to many ranges.** We reasoned that they save nothing once a sync is shorter than a turn, and cost a call of each follower. The clock changed the switch every 400 ms, in one run of 12 s on a crowded machine, with data in memory.
+
+| Plain values at peak, thousands a second | Always early | Only up to 32 ranges a turn | Never |
+|---|---|---|---|
+| 64 ranges | 287 | | 255 |
+| 1,200 | 189 | 177 | 171 |
+| 15,000 | 231 | 223 | 231 |
+
+The guess was wrong. In the same way, mixed traffic served 193,000 as it is, 192,000 with nodes that gather from their second socket on, and 208,000 with syncs 2 ms apart. One such run cannot tell those apart.
+
+**Profiles.** At the peak of writes the loops took 10.6 µs for each, against the release's 8.7. The chain's SHA-256 is 0.9 of that, and is now the largest function. With 1,200 ranges, prefetching copies takes 8% of the loops.
+Under payments, 6% of the loops' time is mimalloc's small allocation, mostly its read of a free block that has left the cache. It has many callers, and jemalloc [gained nothing](pauses.md) before.
+
+The order of work within turns was [tried later](nodes-between-clients.md). It gained in the router, and not in the node.

@@ -51,3 +51,16 @@ Left as they are: a range remembers 256 routers' threads, which is enough for 3 
 9. **Can 100,000 transfers a second be a part of the load?** Each holds its locks for three writes, which take a hundred times as long here as on one machine.
 
 Two runs on three-core machines answered none of these cleanly, since some machines could not carry their packets. So we asked them again with five cores for each three nodes, and 48 routers. [The answers](../measurements/450-nodes-again.md) are mostly no.
+
+## Questions for 1,000 nodes
+
+One machine holds about 450 nodes at a hundredth of the load, and has no network. So these need separate machines: 200 of eight cores with five nodes each, 54 for routers and two for control. More than 256 machines would delay the first packet on each idle path.
+
+1. **Do 1,000 nodes and a million ranges start, and serve?** Half a million links have never been opened at once.
+2. **Does a rack's loss fail no request, if the machines have packets to spare?** We expect about 19,000 packets a second on each at 600,000 operations and 20,000 transfers, and the last machines were full at 25,000.
+3. **Do its 75,000 repairs all end, with no notice against a sound node?** The fix for the 17 that stood still has not run at size.
+4. **Is a snapshot made under that load,** now that [the pause may be longer](reads-and-snapshots-in-one-order.md#what-the-records-showed)?
+5. **Do routers that restart on a healthy cluster fail nothing?** All earlier restarts came after a rack's loss.
+6. **How near to 3 million a second does it get, and what stops it?** We expect packets to, at about half of that. With [one packet in flight](one-packet-in-flight.md), bare round trips should stay under a second even then.
+
+Each router has one thread. A second would double its links, and so nearly its packets. [The answers](../measurements/1000-nodes.md) are yes to the first, and mostly no to the rest.

@@ -74,3 +74,18 @@ Separate machines said yes again, so the gap is back, for routers with more than
 
 Queues outlasted each switch, so clients' latencies cannot be told apart. On nodes it saved little, and a write would wait for it three more times. On a network with room it costs a busy link's request up to two round trips, and nothing if those take under a millisecond. That cost is unmeasured.
 About 1.8 packets an operation remain between nodes, by our estimate, so the target of 2 needs [fewer partners](fewer-partners.md).
+
+## Counting wake-ups
+
+By reading the code, a lone write wakes nodes' loops ten times: the leader for the request, its sync and two acknowledgments, and each follower for the entry, its sync and the other's promise. The release needed eight, and six packets where there are now eight. With four reads to a write, that is 18 wake-ups against 16.
+One run of each build agrees. It took 4 s at 12,000 a second, on 30 nodes on eight cores of a crowded machine, with data in memory.
+
+| | `5afc9e75` | Now |
+|---|---|---|
+| Switches to processes' first threads, thousands | 174 | 196 |
+| Their CPU for each, µs | 69 | 68 |
+| TCP segments a second, about | 97,000 | 109,000 |
+| A write's median, and p99, ms | 0.8, 3.3 | 1.1, 5.4 |
+
+**So the promises between followers seem to account for the added CPU.** They cannot ride on other traffic, since the client's reply waits for them, and a link between nodes carries a message only every 25 ms or so.
+A loop could make quick syncs itself, and save three of the ten. We did not try that: a disk that hung would then hang the loop, and the gain would show mainly with data in memory.

@@ -35,4 +35,4 @@ Opening a snapshot had the same flaw. Both now go by the range's bounds at the e
 | `5afc9e75` | 171, 177, 181, 175, then 192, 207, 195, 218 | 13 to 36, then 362 to 4,063 |
 | Now | 130, 142, 142, 146, then 151, 155, 152, 152 | 24 to 29, then 32 to 38 |
 
-Against the fourth part, expiry adds 3 to 6%, from 10 to 25%. The target was 5%. Some of that is the store's growth, and no control was run to say how much.
+Against the fourth part, expiry adds 3 to 6%, from 10 to 25%. The target was 5%. Some of that is the store's growth, and no control was run to say how much. [A later run with one](the-tenth-minute.md#expiry) found that the passes themselves added 9%, and shortened them.

@@ -1,6 +1,6 @@
 # Encryption at rest
 
-> **Storage.** AES-256-GCM under a key of each file's own, converted in place, with no keyring. **Not shown:** that it costs at most 3%.
+> **Storage.** AES-256-GCM under a key of each file's own, converted in place, with no keyring. The cipher takes 2 to 4% of a node's CPU. **Not shown:** that no load loses over 3%.
 
 **Problem.** `grep -a IBAN` on a node's folder printed customers' account numbers. Maps and the command log hold split keys, so every role's folder showed some.
 Old disks had to be converted while they serve, and a wrong key must never look like damage, which a node answers by giving data up.
@@ -83,7 +83,16 @@ A profile after loading put two thirds of the cipher's time in merges, so it goe
 | 4,001 | 88 | 526 | 468 | 309 |
 | 16,001 | 283 | 1,748 | 1,564 | 870 |
 
-`ring` stops at AVX2, and `aws-lc-rs` uses AVX-512, which halves what a block costs beyond its checksum. It is now used, with the same format, for half a minute more of building. **No cluster has been timed with it.**
-Halving the figures above would give 2% for writes and 4% for cold data, and less of a gain on a processor without AVX-512.
+`ring` stops at AVX2, and `aws-lc-rs` uses AVX-512, which halves what a block costs beyond its checksum. It is now used, with the same format, for half a minute more of building.
+
+One later build then ran with and without its keys, in turns, for 6 s each. Its data was in memory, so that only CPU counts, and two other clusters ran on other cores. The cipher did not use AVX-512 on that machine.
+
+| | Plain | Encrypted | Medians | Mean CPU for each |
+|---|---|---|---|---|
+| `realistic` | 304, 297, 316, 336, 314, 339, 319, 315 | 283, 286, 297, 348, 329, 355, 332, 312 | +2% | +1% |
+| `writes` | 225, 242, 217, 272, 213, 280, 258, 211 | 224, 240, 234, 228, 219, 259, 220, 254 | -1% | +5% |
+
+Runs differ by a tenth, so these cannot settle 3%. Profiles are steadier. With AVX-512 the library took 2.2% of a node on 20 times memory, 2.6 and 2.8% under aged payments, and **3.8% under postings with 256 MiB.**
+Those shares leave out the router, and the checksum that a plain store computes instead, so the rate loses somewhat less. Cold data was not timed both ways again.
 
 Not tried: a scan copies each block that it has read ahead, to decrypt it, which takes 40 ns and an allocation. Smaller blocks would make a cold read decrypt less. TLS could use the faster library too.

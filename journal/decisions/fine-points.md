@@ -267,7 +267,7 @@ They also give them up at a quarter of the disk's free space. The voter then tak
 
 ### Performance
 
-**Every figure here is from before this release's fixes.** [Speed](../../docs/operate/performance.md#speed) names its builds. In [a comparison with `d6161bec`](../measurements/cost-of-the-fixes.md), which has most of the fixes, they cost about a tenth of the realistic peak, and showed no cost to payments or lone writes. The other sections are of 0.3.0 or the builds that led to it, and the paths of reads, writes and repairs have changed since. No run returned a wrong answer or lost an acknowledged write.
+**Every figure here is from before this release's fixes.** [Speed](../measurements/past-performance.md#speed) names its builds. In [a comparison with `d6161bec`](../measurements/cost-of-the-fixes.md), which has most of the fixes, they cost about a tenth of the realistic peak, and showed no cost to payments or lone writes. The other sections are of 0.3.0 or the builds that led to it, and the paths of reads, writes and repairs have changed since. No run returned a wrong answer or lost an acknowledged write.
 [Measuring](../../docs/operate/bench.md) describes the load generator and the peers' set-up, and [the journal](../measurements/past-performance.md) has the earlier runs with their commits.
 
 ### Speed

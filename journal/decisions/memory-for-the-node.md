@@ -114,6 +114,19 @@ The same method did find [why long keys passed the setting](../bugs/disks/long-k
 
 Two later runs of an optimised build peaked at 145 and 166 MiB.
 
+## Large blocks go back at once
+
+The first and the fourth tries had dropped this, since it does not reach 140. But it takes over half off the excess. These are optimised builds on a crowded machine, in turns, with the allocator's option set from the environment.
+
+| | Highest peak in each run, MiB |
+|---|---|
+| Freed memory goes back within 100 ms, or 10 near the setting | 186, 189, 192, 162, 161 |
+| Blocks of over 1 MiB go back at once | 159, 148, 145, 144, 154 |
+
+A development build with the change peaked at 137 and 146. The limit is still missed, and each such block costs its page faults again, which we had not timed.
+
+**It was kept below 256 MiB in `a7316100`, and taken out again.** A fault test floods a node with messages of 4 MiB, and allows no turn over 50 ms. In runs side by side on a crowded machine, it failed 3 times in 16 with the change, on turns of 50 to 53 ms, and never in 16 without it. A stolen key's hold on a node's loop weighs more than a smaller excess.
+
 ## Watched keys
 
 Every copy must keep the same marks, so no node can drop them by itself. An entry that drops them would let a lying leader abort transactions. Refusing `WATCH` at a bound would refuse it for good, since an unwritten mark never goes.

@@ -1,6 +1,6 @@
 # Keeping merges out of the way
 
-> **Speed and scale.** Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but is off, since it starves I/O.
+> **Speed and scale.** Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but starved I/O, and was taken out.
 
 **Problem.** Stalls, and not CPU, set the rate that keeps p99 within 10 ms. An earlier study found that most of the slowest writes overlapped a slow sync, and that loops lost their cores for 3 to 7 ms. Its trial of `SCHED_IDLE` gained 1.3 times, but could starve a checkpoint.
 It gained nothing from `nice` 19, short slices, direct writes, or deleting no tables.
@@ -13,7 +13,7 @@ Three nodes with 1 GiB and a router shared six cores of a quiet machine. Clients
 | | Writes' p99, ms | p99.9 | Kept |
 |---|---|---|---|
 | Before | 16.5, 15.9, 18.9 | 25, 23, 27 | |
-| The idle class | 12.5, 12.9, 14.5 | 22, 19, 57 | Built, and off |
+| The idle class | 12.5, 12.9, 14.5 | 22, 19, 57 | No |
 | Tables are freed 2 MiB at a time | 12.0, 11.7, 10.5 | 17, 17, 15 | Yes |
 | The oldest run is merged once the others equal it, not at a half | 12.8, 10.2, 9.9 | 20, 13, 13 | Within a minute of the last such merge |
 | All tables bypass the page cache | 13.0, 13.8, 13.4 | 19, 21, 21 | No |
@@ -42,6 +42,17 @@ Leaving the class takes a privilege, which a systemd unit grants by `LimitNICE=+
 [On aged data](../measurements/aged-data-against-the-release.md) syncs took up to 5.6 s. A probe beside four readers confirmed it: its median sync took 0.7 ms, 8.4 in the idle class, and 0.9 there with `ionice -c2`.
 
 The cure is one call of `ioprio_set` in each such thread. The project has no unsafe code, and the `ioprio` crate brings an old `nix`, so that choice is open. The other two changes were measured only with the class on.
+
+**It has since been deleted,** and [a patch](merges-out-of-the-way-idle-class.patch) brings it back. We tried it once more on a quiet machine, with the whole cluster under `ionice -c2` in place of that call. These are three runs of 5 s, beside another cluster that made them noisy.
+
+| Writes' p99, ms | Without | With |
+|---|---|---|
+| Mixed traffic at 130,000 a second | 9.9; 124; 10.4 | 12.2; 10.6; 11.8 |
+| At 180,000 | 11.5; 30; 13.1 | 23; 13.2; 10.0 |
+| Payments at 20,000 | 25; 6.0; 5.0 | 4.6; 4.6; 4.5 |
+
+That shows no clear gain, and does not refute the earlier one: the router's threads were over 90% busy under mixed traffic, and the generator had [a fault](stalls-under-payments.md). A cleaner trial was prepared, and not run.
+Against it stood an unkept dependency, a privilege, and up to 45 ms of waiting for a starved thread's lock, none of it tested again on aged data.
 
 ## The CPU of merges
 

@@ -24,7 +24,7 @@ The chosen rule deletes the trimmed witness, and needs no list of dangerous entr
 
 - **Each slice of missed entries carries the hash before it,** and so shows all that its sender has passed through there. The sources take turns, so a laggard holds two slices unapplied and fetches nothing twice. A stored row grows by 32 bytes.
   At first each slice began at a row's start, and the sources' rows end at different entries. A test on real processes caught the bytes that this repeated, so a source now cuts them off.
-- **A preview stands in for a creditor that gives nothing,** because it has died or kept no entries. If the backlog fits in memory, the copy just holds it until it reaches the debt. Otherwise it fetches the entries once only to hash them, and keeps a link for each 16 KiB. If they lead to the debt, those links are the creditor's word.
+- **A preview stands in for a creditor that gives nothing,** because it has died or kept no entries. If the backlog fits in memory, the copy just holds it until it reaches the debt. Otherwise it fetches the entries once only to hash them, and keeps a link for [each 256 KiB that they weigh](../bugs/replication/heavy-entries-stop-a-preview.md). If they lead to the debt, those links are the creditor's word.
   I weighed using only previews. That is one mechanism, but every long catch-up would move twice the bytes and show no progress for half its time.
 - **An image names its range's last eight splits by hash.** I had expected to drop the rule by which a copy applies its own split before an image from past it. An old scenario showed why it is there: the upper half would be left on one disk.
 

@@ -47,4 +47,16 @@ That has not run at that size. On 30 nodes and 12,000 ranges at 15,000 a second,
 | All reads logged | 1.9, 3.1, 2.2 | 311, 733, 338 |
 | 64 in a pause | 0.9, 3.0, 3.4 | 129, 1,139, 1,327 |
 
+## What the records showed
+
+That inference was mostly wrong. The router's log has one pause, of up to 598 ms, and the 8 s began only then. Nodes end a pause after 230 ms, so we reckon that tens of thousands of writes got through, on the busiest ranges first. Those ranges could never open the snapshot. They logged every read until the driver had nodes forget the attempt, which it did only when all its requests had ended.
+
+| Option | Verdict |
+|---|---|
+| Reads wait for the opening entry | Not built. In those ranges none ever comes. Elsewhere a logged read shares the opening entry's packets |
+| **The bound on a pause grows with the cluster,** to 1 s from 384 members | Chosen. A pause still ends with the slowest node's round trip, so a sound network pays only if a driver dies or a node is silent |
+| **Nodes forget an attempt as soon as one range says that it lacks it** | Chosen. One silent range had kept it alive for 3.5 s more |
+
+Each has a scenario, and neither was timed alone. [On 1,000 nodes](../measurements/1000-nodes.md) the pause then fitted its bound, but no snapshot was made.
+
 The tests are `scenarios/one_order.rs`. The planted bugs `reads-ignore-snapshots` and `followers-ignore-snapshots` are the old code and the first option.

@@ -19,7 +19,7 @@ By estimate, in ms for each MB of rows that compress to 42%: each of two holders
 
 The manifest of a streamed image covers its first piece, with the summary, so the rules of agreement are unchanged. Only a copy with no data and no vote streams, since holders that differ late leave it with a part. It needs two checked holders. If they differ, or pieces are overdue three times, it starts again in the old way.
 
-The first version fixed the two holders for the whole stream. An old test demands that a third can take over, so the copy now tells holders where the next piece begins.
+The first version fixed the two holders for the whole stream. An old test demands that a third can take over, so the copy now tells holders where the next piece begins. Each piece must then [name its image](../bugs/repair/image-of-two-entries.md), which we at first missed.
 
 The profile then showed unpacking, packing, and the comparisons of merges. Tables now use the reference LZ4 library, a merge keeps its sources sorted, and a checkpoint takes long stretches from one array without comparing.
 

@@ -51,7 +51,7 @@ Each range still has its own record in the log, and its own notices of commits. 
 
 ## The targets, at the end
 
-These come from [the manual's runs](../../docs/operate/performance.md#speed) of the release builds, which include the later work on reads and the router. The targets ask for trials of 30 s, and these took 8 s. Ratios are of medians unless each round's is given.
+These come from [the manual's runs](../measurements/past-performance.md#speed) of the release builds, which include the later work on reads and the router. The targets ask for trials of 30 s, and these took 8 s. Ratios are of medians unless each round's is given.
 
 | Case | Target | Measured | Verdict |
 |---|---|---|---|

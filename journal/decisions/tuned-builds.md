@@ -30,7 +30,7 @@ Both builds are `f292430` with thin LTO, on three nodes and six cores of an idle
 
 The training ran `realistic`, `values` and `payments` on a tenth of the keys. Those are the kinds of load that we measure, so traffic of another kind will gain less.
 
-**That trial overstated the gain.** After the read path had been rebuilt, and against a release build with fat LTO, the tuned build peaked only [a tenth higher](../../docs/operate/performance.md#speed). We did not find out which of the two took the rest.
+**That trial overstated the gain.** After the read path had been rebuilt, and against a release build with fat LTO, the tuned build peaked only [a tenth higher](../measurements/past-performance.md#speed). We did not find out which of the two took the rest.
 
 ## How to ship it
 

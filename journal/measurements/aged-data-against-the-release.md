@@ -3,7 +3,7 @@
 > **Storage.** No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 
 The build of `9ae7625d`, which encrypts, ran beside `5afc9e75`, which does not. Both had thin LTO, and five cores for a cluster. **Each figure is one run.** Payments, postings and expiry ran side by side on one disk, and a compiler ran beside their first minute. Cold reads and repairs took turns.
-[A patch](aged-data-against-the-release.patch) has the switches, and logs each slow call of the file system. **The idle class was on, and large stores merged late. Both were then undone, and nothing has been measured since.**
+[A patch](aged-data-against-the-release.patch) has the switches, and logs each slow call of the file system. **The idle class was on, and large stores merged late. Both were then undone, and [a later run](../decisions/the-tenth-minute.md) did far better.**
 
 | | `5afc9e75` | New | Target |
 |---|---|---|---|

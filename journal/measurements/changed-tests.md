@@ -288,3 +288,48 @@ The same reader read these.
 | [The planted bugs that changed](planted-bugs.md#the-second-run) after `fbbc755e` | As strict, but for `one-source-unsigned`. The scenario of `one-manifest` now catches only a bug of two edits, and a test of liars has the single one |
 
 No one else has checked whatever else changed in answer to the verdicts on [the later fixes of format 5](#with-the-later-fixes-of-format-5), beyond what the sections after it name.
+
+## The shared tools and the audit's test, checked
+
+Models that wrote none of these changes gave the verdicts. The author of the mends wrote the last column.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `d7a12ddf` paused balancing in the audit's test | **Looser.** It hid [a bug](../measurements/two-tests-that-raced.md) | The bug is fixed and balancing is on. The test counts removals in place of orders, and passed 20 runs of 20 |
+| `Dev.stop` | **Looser.** Each process had 30 s | All share one deadline again |
+| `Dev._hold` | **Looser.** It passed over a process that was already dead, which had failed the promises' run | `start_dev` fails unless all run |
+| `map_board` in the shim | **Looser.** With no board it went on, and injected nothing | It aborts unless it has a board or a rule |
+| Bug scripts load the shim from `/proc/PID/fd/N` | Not known to work, and the loader only warns if it fails | In seven scripts, with faults of reads, writes, syncs and the date, `LD_DEBUG=files` showed it start in all 44 processes that asked for it. All seven held |
+| A stop that takes too long raises `ClusterError`, and not `TimeoutError` | As strict, unless a script catches the old one | None of the nine handlers surrounds a stop |
+| `has_strayed` in the drills | **Blind** once a forgery reaches all three copies | It [also compares with the state before](../measurements/planted-bugs.md#the-last-five-caught) |
+
+With those mends, three of the gateway's tests got slower round trips, and the fault test `strand` went from the planted bug `commit-alone` to the larger `commit-stranded`.
+
+## The changes from `d1de75ed` to `0dae5f2e`, checked
+
+Someone who wrote none of it read every change to an existing test, checker, harness or planted bug. That includes the mends in the section above. Three are looser:
+
+| Change | How | To make it as strict |
+|---|---|---|
+| The audit's test counts removals (`1377bf7b`) | It excuses an order that `audit --node` leaves out if the range's first move was for balance. That move may have ended long before, or may itself name the node. The test is stricter in that balancing is on, and every removal must be listed | Take the last order before each removal. It must be listed, unless it is a balance move between two others |
+| The simulator's check of R3 counts a liar's consent (`d473d0ba`) | The old check was wrong, since it cannot see within a turn. But the new one takes a consent to any step as proof of having caught up. Honest nodes are checked as before, and the liar's copy must have been ready once | Count only its consent to a removal. That much must stay |
+| `commit-alone` lost `test faults strand`, and `run-renumbered-write` lost the simulator | Each of those checks now catches only a bug with one more edit. Both had already missed the smaller bug, which stays with its other checks | Nothing can, since a second guard hides the smaller bug from clients |
+
+The reader mended the first (`c23551b4`), which passed 5 runs of 5. **The second is left as it is.** Its mend is to match `step: Step::Remove { .. }` in `note_liars_word`. Only seed 130010603 ran with that, and it now passes under the old check too, so it shows nothing.
+The reader also made [two more planted bugs larger](planted-bugs.md#the-fifth-run) (`1bbd257a`), which is looser in the same way as the third. Nobody else has checked those two commits.
+
+| Change | Verdict |
+|---|---|
+| The simulator keeps a running hash of each copy's rows (`af571dbd`) | As strict. Copies are compared at the same entries, and the hash still has 64 bits and covers each key and value. Every path that changes live rows updates or drops it, damage is looked for at each call, and a unit test compares it with a fresh count |
+| It verifies each of the beacon's proofs once | As strict. A verdict is kept under the key, the input and the whole proof, and only in builds with forgeable signatures |
+| `verify/roles` starts every cluster in memory (`a5d5542e`) | As strict. Seeds, options, disks, pages and guests' numbers are the same. A role other than a node that cannot start still fails a scenario |
+| The guide's outage kills n5 in place of n6 (`dfcf0562`) | As strict. The old test was wrong by R9. Five nodes of the same three racks die, all with copies, and the waits are the same. In passing, the guide no longer kills and restarts a node that was revoked and readmitted |
+| `Dev.stop` and the promises' `start_dev` (`7b7d1480`) | Stricter |
+| The shim aborts with neither a board nor a rule | Stricter. Every caller gives one of the two |
+| The drills' `has_strayed` and `has_logged` (`fc8adadc`) | Stricter. The old conditions remain, and a late alert still fails. `has_logged` says no if the victim does not answer its fetch |
+| The gateway's slow pipelines (`bc465f30`) | Stricter. The limits are the same, their timers now run out, and there is one more assertion |
+| The rules' `receipts.rs` | Stricter. It names who left and who joined |
+| The scenario of a full list of snapshots (`78a268ed`) | Stricter. It now loses the attempt that it is about |
+| `short-pause-in-large-cluster` and `accuse-after-repeated-answer` | As strict. Each new edit takes out the same guard |
+| A helper moved in `known_issues/reports.rs`, later (`d245df96`) | As strict |
+| Shared set-ups in `congestion.rs`, `repairs.rs`, `refusals.rs`, `forks.rs` and the scenarios' `cluster.rs`, the count of spills, and the lists of `tests/bugs` | As strict. No script left a list that CI runs |

@@ -53,7 +53,7 @@ Most of the count is `bench`'s own fault, which is find 5. Sixteen plain clients
    The second draft used to be void. `lost_majorities` counts nodes that are dead, retired or cut off by this step, and not those that an earlier amendment has just cut off.
 3. **A command that outlasts `roll --within` is not ended.** Only its outer shell is killed. With `--within 5s`, a script that slept for 8 s restarted its node after the roll had given up its lease. The error does say to check for that. `--within 0s` is accepted, and kills the shell as it begins.
 4. **`submit` refuses a `draft apply` that replaces the only observer.** Its advice to add an observer first is needless, since step 1 does that. `--step 1`, and then `submit` with the new key, worked.
-5. **`bench` can miss that a server has closed a connection.** It then fills that pipeline, and 10 s later counts 32 failures as "no reply for 10 s". The cause is read in the code: `Stream::receive` stops after a short read, so it does not see an end that came with the last reply.
+5. **`bench` can miss that a server has closed a connection.** It then fills that pipeline, and 10 s later counts 32 failures as "no reply for 10 s". The cause is read in the code: `Stream::receive` stops after a short read, so it does not see an end that came with the last reply. That has been mended since: a test sends the reply and the end in one packet, and failed so five times of five.
 
 ## What reading found
 

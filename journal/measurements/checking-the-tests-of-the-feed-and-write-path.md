@@ -66,3 +66,7 @@ It built and ran nothing, so every verdict comes from reading, and no mend has b
 
 - Whether planted bugs are still caught. Their authors report that `gone-by-an-old-map` is not.
 - New tests. The mode `sites` runs seeds 0 to 15, and its seeds 18 and 20 are reported to fail.
+
+## Later
+
+Mends 3 to 5 were applied as written, and each passes. The scenario with one leader catches `never-ration-writers` by itself.

@@ -1,6 +1,6 @@
 # Running every planted bug
 
-> **Checking.** Which checks no longer catch their bugs, and why. **Later reversed in part.** Each of 225 is caught, but no one whole run has passed.
+> **Checking.** Which checks no longer catch their bugs, and why. **Later reversed in part.** The last run caught all 527 bugs, though 2 of its 601 trials missed and 3 did not end. No one whole run has passed.
 
 CI only compiles [the planted bugs](../../verify/mutations/README.md). A trial is one check against its bugs. Checks stop catching their bugs in silence, most often because the product has gained a second guard.
 
@@ -9,7 +9,7 @@ CI only compiles [the planted bugs](../../verify/mutations/README.md). A trial i
 | The first, at `12cf1b3` | 152 | 191 | 174 | 17 | 8 |
 | The second, at `fbbc755e` | 221 | 265 | 260 | 4, and one did not end | 2, whose edits no longer made the bug |
 
-There are now 225 bugs and 272 trials, and each of those trials has caught its bugs. **They did so in several runs, at commits from `fbbc755e` to `0b0129db`. No one run of the whole script has been seen to pass.**
+After the second run there were 225 bugs and 272 trials, and each of those trials had caught its bugs. **They did so in several runs, at commits from `fbbc755e` to `0b0129db`. No one run of the whole script has been seen to pass.**
 
 ## The first run
 
@@ -67,6 +67,101 @@ The slowest seeds to find were 984 for `ack-before-sync`, 314 for `run-renumbere
 ## The third run
 
 One whole run at `5873f61e` caught the bugs of 271 trials in 272, in 70 minutes at a load average of 60 to 190. The drill `stuff-log` missed `skip-quota`: the slow log had taken 2.0 MB when the drill ended, and 2.6 count as an effect. Two other drills caught that bug.
+
+## The fourth run
+
+It ran in parts on a crowded machine, at `26228cea` with the next few fixes. Of 565 trials of 492 bugs, 564 ran, and **557 caught their bugs.** `gap-skipped` did not run in `unit countersign`, since we deleted its build under it. The simulator got 150 seeds for each trial, and 700 for the two that then missed.
+Fourteen bugs were added later, and are not in this run. Two of them, `stuck-recovery-hidden` and `sitting-out-reports-a-fork`, have never been through the script.
+
+| Missed | By | Now |
+|---|---|---|
+| Several together | The drills `forged-membership`, `forged-write` and `trespass` | No act took effect. The first two still fail, since an act is not reported. Our guess is that one history drops the forged entries before the drill looks. `skip-consent` and `skip-trespass` had no other check, and now have a test each |
+| `commit-alone` | `test faults strand` | Not traced. The simulator and a scenario catch it |
+| `run-renumbered-write` | 700 seeds of `liar` | Not traced. A test catches it |
+| `sample-every-answer` | Its scenario | It names a unit test |
+| `writer-left-blocked` | Its unit test | **Nothing is known to catch it** |
+
+Four trials had been reported as missed before this run:
+
+| Bug | Why | Now |
+|---|---|---|
+| `skip-seals` | The hash chain is a second guard | Its test also has a log without hashes, and sends the entry twice. Caught |
+| `gone-by-an-old-map` | The range gets over a false `Gone` | Its scenario demands that none is sent. Caught |
+| `merge-changes-nothing`, `feed-first-two-answers` | | Both were caught with no change |
+
+## The seven misses again
+
+These trials ran on `22c00c73`, with no whole run. The first build and four trials took 6 minutes with 8 jobs. Another build with a few trials took under 3.
+
+| Trial | Finding | Caught |
+|---|---|---|
+| `run-renumbered-write` in `liar` | A router now wants followers' disclaimers too. With that guard out as well, seed 5 counts 23 after 22 increments | Through both guards |
+| `sample-every-answer` | Its unit test fails with the bug. Why its scenario does not is not traced | Yes |
+| The drills `forged-write`, `trespass` and `forged-membership` | **Their test of an effect is blind.** `has_strayed` compares the victim with the other copies, but the forgery now reaches all three. Their logs went together from 12 entries to 1,040, and from 111 to 1,139, and their membership from version 0 to 1. So our guess, that one history drops the entries, was wrong. Each drill still fails, since an act is not reported | No |
+| `commit-alone` in `test faults strand` | From reading only: a leader commits no further than it has passed, and `accounted_through` holds that back. The bug probably needs an edit there | No |
+| `writer-left-blocked` | Not traced | No |
+
+### The last five, caught
+
+Each was run once after its mend.
+
+| Trial | Mend | Result |
+|---|---|---|
+| `forged-membership` | The drill compares every copy's members with those before the act, unless the command log has an order for the range | 1 of 2 acts takes effect, from 0 |
+| `forged-write`, `trespass` | If the victim's log has grown by a whole run, the drill reads that run's end and looks for its own payload. Growth alone would blame busy clients | 2 of 2, and 1 of 2. Just before the mend each had shown 1 of 2, so their blindness came and went |
+| `commit-alone` in the fault test | The reading was right. `commit-stranded` takes out `accounted_through` too, and `commit-alone` keeps its other two checks | Wrong answers |
+| `writer-left-blocked` | **Its pipeline was no longer slow.** Since a batch of writes carries 16 reads, it ended before any timer ran out. Its round trips are now 17 times as long, and it asserts that the end is refused. Two tests beside it had the same flaw | 489 replies of 4,000 |
+
+We first guessed that another timer hid `writer-left-blocked`, and wrote a test with larger requests. All of those were served, which showed the real cause.
+
+The first act of `forged-membership` is still refused, with "the order is for another range or membership version". Why the first of `trespass` has no effect is not traced.
+
+## The fifth run
+
+It ran on the code of `0dae5f2e`. The product has since changed only by `d3dcc4eb`, which takes back a setting of the allocator. It had 24 minutes, builds included, on 10 cores that it shared, at load averages of 110 to 770.
+So a driver of our own ran the script's trials from one build, cheapest first, and gave most tests 300 s. **It caught 504 of 527 bugs,** among them 21 of the 22 newest.
+
+| Result | Trials | Bugs with no better result |
+|---|---|---|
+| Caught | 547 | 504 |
+| The test failed with the bug, but its run without the bug did not end in time | 17 | 15 |
+| **Missed** | 6 | 4 |
+| Begun, with no verdict | 7 | `closed-keys-as-applied`, which ran out of time. `blame-any-leader` and `confirm-before-passing`, which got 8 seeds each |
+| Not run, or cut off at the end. 19 are the simulator's | 21 | `step-before-open` |
+
+| Missed | By | Why |
+|---|---|---|
+| `silent-seat`, `keep-empty-seat` | Their scenarios | `78f74704` is a second guard. With that out too each scenario fails, and with only that out neither does. Both bugs now take it out (`1bbd257a`). **No test is known to need either first guard alone** |
+| `preview-by-length` | Its scenario | **Not traced, and nothing is known to catch it.** The edit is reached, and the scenario does fail with `never-preview`. The edit spaces links by 256 KiB of length, where the real bug had 16 KiB, so it may not be the same bug |
+| `flood-makes-a-node-sit-out` | `test faults floods` | Not traced. Our guess is that the flood was weak on so crowded a machine |
+| `skip-quota` | The drills `log-flood` and `stuff-log` | The same guess. `log-flood` still fails, since its act is never refused, and the drill `flood` catches the bug |
+
+Eight drills first gave up before any act, with no write acknowledged in 20 s. We ran them once more, on all cores and after the other trials had stopped. Seven caught their bugs and are counted so, and `forged-snapshot` did not end in time.
+Seven drills had first failed to start, because our build lacked the launcher. All drills then used one of `d1de75ed`'s time, whose source is the same.
+At least six catches are a test that gave up waiting, which proves less at such a load.
+
+## The sixth run
+
+It ran on `5dfab5b5` with the changes to tests below, in 35 minutes, builds included, on 8 shared cores at load averages of 50 to 70.
+The fifth run had left 23 bugs open and named only 8 of them, so a driver of our own began every trial again. **Each of the 527 bugs was caught by at least one check.** Every test and seed that counts also passed without its bug.
+
+| Result | Trials | Which |
+|---|---|---|
+| Caught | 596 | `preview-by-length` only after its scenario was sharpened. `newer-file-replaced` at a second try, since its run without the bug had passed our limit of 240 s |
+| **Missed** | 2 | The drills `flood` and `forged-membership`, each run once. No act took effect, though each drill still fails, since an act is not reported. Not traced. Other checks catch their four bugs |
+| **No verdict** | 3 | The simulator's: `confirm-before-passing` after 15 minutes on 2 cores, and `skip-sessions` and `open-after-change` after under 3 minutes on one |
+
+| Bug | Finding | Caught by |
+|---|---|---|
+| `preview-by-length` | **Really missed.** The scenario's entries were too short in all to earn a link by length. By our reading a preview with no link ahead proves what the copy holds, and begins again. So the copy caught up in small steps, in 1.5 s against 0.8 | Its scenario, which now also follows the heavy entries with 320 KB of plain ones. The copy then sticks behind large replies. Why it does not behind 300 purges is not traced |
+| `flood-makes-a-node-sit-out` | `test faults floods` caught it this time, with no change | Also a unit test for each of its two edits. The one for a peer's share is new |
+| `confirm-before-passing` | **The simulator is not known to catch it on this build** | A scenario that was there already, and is now named. It sees the early notes, and no wrong answer |
+| `silent-seat`, `keep-empty-seat` | Each still takes out the second guard too | Their scenarios |
+| `blame-any-leader` | | Seed 10 of `liar` |
+| `closed-keys-as-applied`, `step-before-open` | They only needed time: 125 s and 1,026 s, with the runs without the bug | Their scenario and model |
+
+The four sharpened, new or newly named tests each failed 10 times of 10 with the bug, and passed 10 of 10 without. The two scenarios did so with `COUNTERSIGN_LATE=1` too.
+At least six catches are a test that gave up waiting. A drill's bugs are planted together, so its catch does not show that each alone would be caught.
 
 ## What is left
 

@@ -88,3 +88,5 @@ These are of `83a2196c`, three trials each, in thousands a second.
 
 After a router was killed under payments, all its keys could be read again within 204, 313 and 199 ms. After it was paused, that took 611, 612 and 623 ms.
 After a kill, those reads did not add up to zero, which looked like a torn payment. They were separate `GET`s in one pipeline, so a home could be read before its last commit while the locked keys waited for it. In five more kills only homes were behind, and a second read was always whole.
+
+[A later page](transfers-again.md) measures the targets again.

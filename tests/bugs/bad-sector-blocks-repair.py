@@ -11,20 +11,17 @@ CONTROL=1: the sector can be read again at the restart.
 
 import os
 import signal
-import subprocess
 import threading
 import time
 from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import bad_sector
 from kit_operators import enrol, fill, must, patiently, waits
 from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=4, dead_after="8s", memory="128MiB") as c:
-    shim = c.scratch / "bad-sector.so"
-    source = Path(__file__).resolve().with_name("bad-sector.c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, source], check=True)
     r = c.conn()
 
     def key(n: int) -> str:
@@ -37,7 +34,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="8s", memory="128MiB") as c:
     c.stop([victim], signal.SIGTERM)
     tables = (Path(c.processes[victim]["data_dir"]) / "store").glob("*.table")
     [(table, at)] = [(it, at) for it in tables if (at := readable(it).find(b"<000500>")) >= 0]
-    environment = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
+    environment = bad_sector(table, at)
     c.start(victim, env=environment)
     time.sleep(1)
     until(lambda: r("GET", key(500)) and not c.runs(victim), 40, "its exit")

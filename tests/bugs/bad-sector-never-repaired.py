@@ -1,7 +1,7 @@
 """A node with one unreadable sector exits and restarts for ever, and is never replaced.
 
 Promise: docs/internals/architecture.md: a lost node is declared dead after `dead_after`, and repaired with no operator.
-Trigger: one sector of one table gives EIO (bad-sector.c), and a client reads a key in it a few times a second. The node
+Trigger: one sector of one table gives EIO, and a client reads a key in it a few times a second. The node
 is restarted 5 s after each exit, as by deploy/systemd/countersign-node@.service.
 Expected: the table is salvaged and its range fetched again, or the node's copies are replaced.
 Got: each start sends a heartbeat before it meets the sector again, so the node is never silent for `dead_after`, and
@@ -12,19 +12,16 @@ CONTROL=1 does not restart the node.
 import contextlib
 import os
 import signal
-import subprocess
 import threading
 import time
 from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import bad_sector
 from kit_tables import readable
 
 isolate()
 with Cluster(nodes=5, racks=5, ranges=8, dead_after="10s", memory="128MiB", balance_moves_per_minute=0) as c:
-    shim = c.scratch / "bad-sector.so"
-    source = Path(__file__).resolve().with_name("bad-sector.c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, source], check=True)
     r = c.conn()
 
     def key(n: int) -> str:
@@ -38,7 +35,7 @@ with Cluster(nodes=5, racks=5, ranges=8, dead_after="10s", memory="128MiB", bala
     c.stop([victim], signal.SIGTERM)
     tables = (Path(c.processes[victim]["data_dir"]) / "store").glob("*.table")
     [(table, at)] = [(it, at) for it in tables if (at := readable(it).find(b"<000500>")) >= 0]
-    environment = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
+    environment = bad_sector(table, at)
     lives: list[float] = []
 
     def supervise() -> None:

@@ -4,7 +4,6 @@ Promise: A standby's operators can promote it after an unplanned switch. It then
 Trigger: the first cluster is gone, and the archive lacks a piece of a beat that the standby has not begun. A
 mirror that copies objects in any order can leave it so.
 Expected: the promotion ends before that beat and warns, as it does at a gap, or names an --allow that lets it.
-Happens: every promotion fails with "is damaged", and names no way on. The keys stay closed.
 CONTROL=1: operators first delete the manifests from that beat on.
 """
 

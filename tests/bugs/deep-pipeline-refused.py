@@ -2,7 +2,7 @@
 
 Trigger: none but the pipeline. In a healthy, idle cluster one connection streams postings to one tag, each
 followed by a read of the balance. The connection reads its replies as they come. Syncs are made to take at
-least 2 ms, as on an ordinary disk, so that the result does not depend on the machine (clients-slow-sync.c).
+least 2 ms, as on an ordinary disk, so that the result does not depend on the machine.
 Expected: the router leaves the excess in the socket, and every command succeeds.
 Got: the router reads 4,096 commands ahead and starts their 3.75 s at once. They need a round trip each, so
 about half get TRYAGAIN, and some postings UNKNOWN.
@@ -12,33 +12,19 @@ CONTROL=1 sends the postings without the reads.
 import collections
 import os
 import signal
-import subprocess
 import threading
 import time
-from pathlib import Path
 
 from kit import Cluster, Err, enc, isolate, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 CONTROL, POSTINGS = bool(os.environ.get("CONTROL")), 5000
 
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m") as c:
-    library = c.scratch / "slow.so"
-    subprocess.run(
-        [
-            "gcc",
-            "-shared",
-            "-fPIC",
-            "-o",
-            library,
-            Path(__file__).resolve().parent / "clients-slow-sync.c",
-            "-ldl",
-        ],
-        check=True,
-    )
     for node in c.named(role="node"):
         c.stop([node], signal.SIGTERM)
-        c.start(node, env={**os.environ, "LD_PRELOAD": str(library)})
+        c.start(node, env=faulty_disk("fsync fdatasync", 2))
         time.sleep(1.5)
     conn = c.conn(timeout=60)
     until(lambda: conn("SET", "{a}balance", 0) == b"OK", 20, "the range serves")

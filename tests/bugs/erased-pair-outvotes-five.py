@@ -12,18 +12,15 @@ import subprocess
 import time
 from pathlib import Path
 
-import kit
 from kit import Cluster, isolate, until, verdict
+from kit_faults import faulty_disk
 from kit_operators import fill, patiently, waits
 from kit_store import free, full_nodes, own_disk
 
 isolate()
 EMPTIED = ["n1", "n2"]
 with Cluster(nodes=5, racks=5, copies=5, ranges=1, dead_after="10m", memory="128MiB") as c:
-    shim, flag, r = c.scratch / "slow.so", c.scratch / "slow.read", c.conn()
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(kit.__file__).with_name("slow-reads.c")], check=True
-    )
+    flag, r = c.scratch / "slow.read", c.conn()
     folders = {name: Path(c.processes[name]["data_dir"]) for name in EMPTIED}
     for name in EMPTIED:
         own_disk(c, name, 400)
@@ -55,12 +52,7 @@ with Cluster(nodes=5, racks=5, copies=5, ranges=1, dead_after="10m", memory="128
         c.stop([name], signal.SIGTERM)
         c.start(
             name,
-            env={
-                **os.environ,
-                "LD_PRELOAD": str(shim),
-                "SLOW": str(c.scratch / "slow"),
-                "SLOW_MS": os.environ.get("SLOW_MS", "30"),
-            },
+            env=faulty_disk("pread", int(os.environ.get("SLOW_MS", "30")), during=flag, cold=True),
         )
         assert waits(c, 30).returncode == 0
 

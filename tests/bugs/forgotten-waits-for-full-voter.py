@@ -14,12 +14,10 @@ import collections
 import os
 import signal
 import struct
-import subprocess
 import time
-from pathlib import Path
 
-import kit
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_faults import shifted_date
 from kit_operators import patiently
 from kit_store import free, full_nodes, own_disk
 
@@ -37,12 +35,10 @@ with Cluster(nodes=3, racks=3, ranges=1, routers=2, dead_after="10m", memory="25
         assert not isinstance(patiently(c, 15, "GET", "ready"), Err)
 
     own_disk(c, "n3", 400)
-    shim, offset = c.scratch / "date.so", c.scratch / "offset"
-    source = Path(kit.__file__).with_name("control_date.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+    offset = c.scratch / "offset"
     offset.write_bytes(struct.pack("q", 0 if CONTROL == "2" else 86_400))
     for _ in range(18):
-        restart(16, env={**os.environ, "LD_PRELOAD": shim, "DATE_OFFSET_FILE": offset})
+        restart(16, env=shifted_date(offset))
         for conn in [c.conn() for _ in range(32)]:
             conn("SET", "early", 1)
             conn.close()

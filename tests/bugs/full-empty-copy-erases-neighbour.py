@@ -17,17 +17,14 @@ import subprocess
 import time
 from pathlib import Path
 
-import kit
 from kit import Cluster, isolate, until, verdict
+from kit_faults import faulty_disk
 from kit_operators import fill, patiently, waits
 from kit_store import free, full_nodes, own_disk
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c:
-    shim, flag, r = c.scratch / "slow.so", c.scratch / "slow.read", c.conn()
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(kit.__file__).with_name("slow-reads.c")], check=True
-    )
+    flag, r = c.scratch / "slow.read", c.conn()
     folder, log = Path(c.processes["n3"]["data_dir"]), Path(c.processes["n3"]["log"])
     own_disk(c, "n3", 400)
 
@@ -44,9 +41,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c
     for _ in range(8):  # Enough for the lower half to reach the tables.
         fill(r, upper.items())
     c.stop(["n2"], signal.SIGTERM)
-    c.start(
-        "n2", env={**os.environ, "LD_PRELOAD": str(shim), "SLOW": str(c.scratch / "slow"), "SLOW_MS": "60"}
-    )
+    c.start("n2", env=faulty_disk("pread", 60, during=flag, cold=True))
     assert waits(c, 30).returncode == 0
 
     c.stop(["n3"], signal.SIGTERM)

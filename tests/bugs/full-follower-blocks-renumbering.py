@@ -20,8 +20,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import kit
 from kit import Cluster, Conn, Err, isolate, now, until, verdict
+from kit_faults import shifted_date
 from kit_operators import fill, patiently
 from kit_store import free, full_nodes, own_disk
 
@@ -44,12 +44,10 @@ with Cluster(nodes=3, racks=3, ranges=1, routers=2, dead_after="10m", repair_byt
     own_disk(c, "n3", 400)
     assert patiently(c, 15, "SET", "big", BIG) == b"OK"
     if DATE:
-        shim, offset = c.scratch / "date.so", c.scratch / "offset"
-        source = Path(kit.__file__).with_name("control_date.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+        offset = c.scratch / "offset"
         offset.write_bytes(struct.pack("q", 86_400))
         for _ in range(2):
-            for conn in restart(0, 16, env={**os.environ, "LD_PRELOAD": shim, "DATE_OFFSET_FILE": offset}):
+            for conn in restart(0, 16, env=shifted_date(offset)):
                 assert conn("GETSET", "big", BIG) == BIG
     other = c.conn(1)
     assert other("INCR", "n") == 1

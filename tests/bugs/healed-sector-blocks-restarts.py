@@ -9,21 +9,17 @@ CONTROL=1: the error passes before the restart.
 
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 
-import kit
 from kit import Cluster, isolate, until, verdict
+from kit_faults import bad_sector
 from kit_operators import fill, patiently, waits
 from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=4, dead_after="30s", memory="128MiB") as c:
-    shim, switch, nodes = c.scratch / "sector.so", c.scratch / "switch", c.named(role="node")
-    source = Path(kit.__file__).with_name("bad-sector.c").read_text()
-    source = source.replace("if (at <= bad", f'if (!access("{switch}", F_OK) && at <= bad')
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, "-xc", "-"], input=source, text=True, check=True)
+    switch, nodes = c.scratch / "switch", c.named(role="node")
     rows = {f"key:{n * 2**32 // 20_000:08x}": b"<%06d>" % n + os.urandom(1000) for n in range(20_000)}
     fill(c.conn(), rows.items())
     time.sleep(3)
@@ -32,7 +28,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="30s", memory="128MiB") as c
     for name in hit:
         tables = (Path(c.processes[name]["data_dir"]) / "store").glob("*.table")
         [(table, at)] = [(it, at) for it in tables if (at := readable(it).find(b"<000500>")) >= 0]
-        faulty[name] = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
+        faulty[name] = bad_sector(table, at, switch)
     for name in nodes:
         c.start(name, env=faulty.get(name))
     assert waits(c, 30).returncode == 0

@@ -11,21 +11,17 @@ CONTROL=1: the sector comes back with its contents.
 
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 
-import kit
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import bad_sector
 from kit_operators import fill, patiently, waits
 from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=4, dead_after="10m", memory="128MiB") as c:
-    shim, switch, nodes = c.scratch / "sector.so", c.scratch / "switch", c.named(role="node")
-    source = Path(kit.__file__).with_name("bad-sector.c").read_text()
-    source = source.replace("if (at <= bad", f'if (!access("{switch}", F_OK) && at <= bad')
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, "-xc", "-"], input=source, text=True, check=True)
+    switch, nodes = c.scratch / "switch", c.named(role="node")
     rows = {f"key:{n * 2**32 // 20_000:08x}": b"<%06d>" % n + os.urandom(1000) for n in range(20_000)}
     fill(c.conn(), rows.items())
     time.sleep(3)
@@ -33,7 +29,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="10m", memory="128MiB") as c
     c.stop(nodes, signal.SIGTERM)
     store = Path(c.processes[hit]["data_dir"]) / "store"
     [(table, at)] = [(it, at) for it in store.glob("*.table") if (at := readable(it).find(b"<000500>")) >= 0]
-    faulty = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
+    faulty = bad_sector(table, at, switch)
     for name in nodes:
         c.start(name, env=faulty if name == hit else None)
     assert waits(c, 30).returncode == 0

@@ -1,7 +1,7 @@
 """A node whose machine rebooted a second or more after the other voter failed serves within 2 s of its
 start.
 
-Trigger: voter C fails by a hung disk (its log's syncs wait: hang.c), so its process lives, and says
+Trigger: voter C fails by a hung disk (its log's syncs wait), so its process lives, and says
 that it is unhealthy. Seconds later, A reboots (SIGKILL, its page is gone, and it is away for 3 s). It is
 tried TRIES times, as timing decides it.
 Expected: service within 2 s, as with CONTROL=1, where C is paused instead. Happens: A's copies wait for C or
@@ -13,22 +13,17 @@ import os
 import random
 import shutil
 import signal
-import subprocess
 import time
-from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 keys = [f"key:{(n * 2**32 // 8 + 12345):08x}" for n in range(8)]
 with Cluster(nodes=3, racks=3, ranges=8, dead_after="60s") as c:
-    shim, nodes, r = c.scratch / "hang.so", c.named(role="node"), c.conn()
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).resolve().with_name("hang.c")],
-        check=True,
-    )
+    nodes, r = c.named(role="node"), c.conn()
     start = lambda name: c.start(
-        name, env={**os.environ, "LD_PRELOAD": str(shim), "HANG": str(c.scratch / name)}
+        name, env=faulty_disk("fsync fdatasync", "hangs", during=c.scratch / f"{name}.sync")
     )
     write = lambda: [it for it in r.pipe([("INCR", key) for key in keys]) if isinstance(it, Err)]
     for name in nodes:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from kit import Cluster, now, until
+from kit_faults import shifted_date
 
 CONTROL = bool(os.environ.get("CONTROL"))
 T0 = now()
@@ -110,20 +111,7 @@ class Dates:
     """`env(name)` is the environment of a process whose date `set(name, seconds)` shifts, also while it runs."""
 
     def __init__(self, folder: Path | str) -> None:
-        self.folder, self.library = Path(folder), Path(folder) / "date.so"
-        subprocess.run(
-            [
-                "gcc",
-                "-O2",
-                "-shared",
-                "-fPIC",
-                "-o",
-                self.library,
-                Path(__file__).with_name("control_date.c"),
-                "-ldl",
-            ],
-            check=True,
-        )
+        self.folder = Path(folder)
 
     def set(self, name: str, seconds: float) -> None:
         fd = os.open(self.folder / f"{name}.date", os.O_WRONLY | os.O_CREAT)
@@ -133,8 +121,4 @@ class Dates:
     def env(self, name: str) -> dict[str, str]:
         if not (self.folder / f"{name}.date").exists():
             self.set(name, 0)
-        return {
-            **os.environ,
-            "LD_PRELOAD": str(self.library),
-            "DATE_OFFSET_FILE": str(self.folder / f"{name}.date"),
-        }
+        return shifted_date(self.folder / f"{name}.date")

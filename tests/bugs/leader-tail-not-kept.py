@@ -11,26 +11,22 @@ itself, so they stored only later ones. It needs an image, which needs both othe
 
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="20s", memory="128MiB") as c:
-    shim, flag = c.scratch / "slow.so", c.scratch / "slow"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).resolve().with_name("core-slow-log.c")],
-        check=True,
-    )
+    flag = c.scratch / "slow"
     leads = lambda name: any(node["name"] == name and node["leaders"] for node in c.ask("status")["nodes"])
     r = c.conn()
     assert r("SET", "balance", 0) == b"OK"
     leader = c.ask("locate", "balance")["leader"]
     dark = next(name for name in c.named(role="node") if name != leader)
     c.stop([leader], signal.SIGTERM)
-    c.start(leader, env={**os.environ, "LD_PRELOAD": str(shim), "SLOW_FLAG": str(flag)})
+    c.start(leader, env=faulty_disk("pwrite", "hangs", "/wal/", during=flag))
     time.sleep(3)
     until(lambda: c.ask("status")["under_replicated"] == 0 and leads(leader), 30, "the usual leader")
 

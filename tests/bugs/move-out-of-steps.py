@@ -12,12 +12,11 @@ CONTROL=1 has four turns.
 import json
 import os
 import signal
-import subprocess
 import time
-from pathlib import Path
 from typing import Any
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 TURNS = 4 if os.environ.get("CONTROL") == "1" else 5
@@ -42,18 +41,7 @@ with Cluster(nodes=4, racks=4, ranges=1, dead_after="4s", balance_moves_per_minu
                 )
             time.sleep(0.001)
 
-    slow = {**os.environ, "LD_PRELOAD": str(c.scratch / "slow.so")}
-    subprocess.run(
-        [
-            "gcc",
-            "-shared",
-            "-fPIC",
-            "-o",
-            slow["LD_PRELOAD"],
-            Path(__file__).resolve().with_name("core2-slow-log.c"),
-        ],
-        check=True,
-    )
+    slow = faulty_disk("written", 80, "/wal/")
     for name in nodes:
         c.stop([name], signal.SIGTERM)
         c.start(name, env=slow)

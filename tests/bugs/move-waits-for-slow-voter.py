@@ -1,7 +1,7 @@
 """A move never ends beside a third voter that answers pings but cannot keep up, and that voter is never replaced.
 
 Promise: docs/operate/operating.md: a drain finishes under load. docs/trust/rules.md: a stalled voter leaves in the source's place.
-Trigger: each read of one follower's disk takes 100 ms (slow-reads.c), while a client increments uncached keys.
+Trigger: each read of one follower's disk takes 100 ms, while a client increments uncached keys.
 Another follower is drained.
 Expected: the drain ends, as with CONTROL=1, where no disk is slow.
 Got: the slow voter has never applied what its leader has, so it never consents to the source's removal. It is neither
@@ -11,19 +11,16 @@ silent nor full, so no one calls it stalled. The range stays joint.
 import os
 import random
 import signal
-import subprocess
 import threading
 import time
 from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 KEYS = 60_000
 with Cluster(nodes=5, racks=5, ranges=1, dead_after="4s", memory="128MiB", balance_moves_per_minute=0) as c:
-    shim = c.scratch / "slow.so"
-    source = Path(__file__).resolve().with_name("slow-reads.c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, source], check=True)
     r = c.conn()
     for first in range(0, KEYS, 200):
         sets = [
@@ -35,9 +32,7 @@ with Cluster(nodes=5, racks=5, ranges=1, dead_after="4s", memory="128MiB", balan
     slow, drained = sorted(set(place["voters"]) - {place["leader"]})
     c.enact("hold", slow, "--for", "1h")
     c.stop([slow], signal.SIGTERM)
-    c.start(
-        slow, env={**os.environ, "LD_PRELOAD": str(shim), "SLOW": str(c.scratch / slow), "SLOW_MS": "100"}
-    )
+    c.start(slow, env=faulty_disk("pread", 100, during=c.scratch / f"{slow}.read", cold=True))
     time.sleep(3)
     until(lambda: not c.ask("status")["under_replicated"], 30, "whole")
     c.enact("hold", slow, "--for", "0s")

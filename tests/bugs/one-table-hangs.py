@@ -1,7 +1,7 @@
 """Docs/storage.md: "A sync or a read hangs for 700 ms: the node says that it is unhealthy, and its ranges
 fail over."
 
-Trigger: on the leader, reads of one table hang, as over a bad stretch of the disk (hang.c), while
+Trigger: on the leader, reads of one table hang, as over a bad stretch of the disk, while
 another client lists keys that lie in other tables.
 Expected: the range fails over within a second or two, as with CONTROL=1, which leaves the other client out.
 Happens: any other read counts as progress, so the node stays healthy and goes on leading. The table's keys
@@ -11,21 +11,16 @@ cannot be read or changed, and once all 16 threads for lookups hang, nor can any
 import os
 import random
 import signal
-import subprocess
 import threading
 import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_faults import faulty_disk
 from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", memory="128MiB") as c:
-    shim = c.scratch / "hang.so"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).resolve().with_name("hang.c")],
-        check=True,
-    )
     r, leader, key = c.conn(), lambda: c.ask("locate", "k")["leader"], lambda n: f"k{n:06}"
     for first in range(0, 20_000, 100):
         assert (
@@ -34,7 +29,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", memory="128MiB") as c
         )
     for name in c.named(role="node"):
         c.stop([name], signal.SIGTERM)
-        c.start(name, env={**os.environ, "LD_PRELOAD": str(shim), "HANG": str(c.scratch / name), "COLD": "1"})
+        c.start(name, env=faulty_disk("pread", "hangs", during=c.scratch / f"{name}.read", cold=True))
         until(lambda: c.ask("status")["under_replicated"] == 0 and r("SET", "k", 0) == b"OK", 30, "whole")
         time.sleep(1)
     time.sleep(4)

@@ -11,25 +11,23 @@ CONTROL=1 kills the nodes instead.
 import contextlib
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, verdict
+from kit_faults import faulty_disk
 from kit_store import problems, retry
 
 isolate()
 KEYS = 5000
 with Cluster(nodes=3, racks=3, ranges=1, memory="128MiB") as c:
-    shim, switch, nodes = c.scratch / "errors.so", c.scratch / "switch", c.named(role="node")
-    source = Path(__file__).resolve().with_suffix(".c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, source], check=True)
+    switch, nodes = c.scratch / "switch", c.named(role="node")
     r, values = c.conn(), [os.urandom(1000) for _ in range(KEYS)]
     for first in range(0, KEYS, 100):
         words = [word for n in range(first, first + 100) for word in (f"{{{first}}}{n}", values[n])]
         assert retry(r, "MSET", *words) == b"OK"
     hit = os.environ.get("NODES", "n1,n2,n3").split(",")
-    faulty = {**os.environ, "LD_PRELOAD": str(shim), "BAD_WHILE": str(switch)}
+    faulty = faulty_disk("pread", "fails", ".table", during=switch, cold=True)
     c.stop(nodes, signal.SIGTERM)
     for name in nodes:
         c.start(name, env=faulty if name in hit else None)

@@ -16,12 +16,10 @@ import os
 import random
 import signal
 import struct
-import subprocess
 import time
-from pathlib import Path
 
-import kit
 from kit import Cluster, Conn, Err, enc, isolate, now, verdict
+from kit_faults import shifted_date
 from kit_operators import patiently
 
 isolate()
@@ -43,12 +41,10 @@ with Cluster(nodes=3, racks=3, ranges=1, routers=20 if MANY else 2, dead_after="
     if MANY:
         conns = [conn for router in range(20) for conn in restart(router, 8 if CONTROL else 16)]
     else:
-        shim, offset = c.scratch / "date.so", c.scratch / "offset"
-        source = Path(kit.__file__).with_name("control_date.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+        offset = c.scratch / "offset"
         offset.write_bytes(struct.pack("q", 0 if CONTROL else 86_400))
         for _ in range(16):
-            for conn in restart(0, 16, env={**os.environ, "LD_PRELOAD": shim, "DATE_OFFSET_FILE": offset}):
+            for conn in restart(0, 16, env=shifted_date(offset)):
                 conn("SET", "early", 1)
                 conn.close()
         conns = restart(0, 4) + restart(1, 4)

@@ -13,23 +13,18 @@ cannot. It then falls silent, and n1 has no proof.
 import os
 import shutil
 import signal
-import subprocess
 import time
-from pathlib import Path
 
-import kit
 from kit import Cluster, isolate, now, verdict
+from kit_faults import faulty_disk
 from kit_operators import must, patiently, waits
 
 isolate()
 
 with Cluster(nodes=3, racks=3, ranges=6, dead_after="10m", memory="128MiB") as c:
-    shim, flag = c.scratch / "slow.so", c.scratch / "slow"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(kit.__file__).with_name("core-slow-log.c")], check=True
-    )
+    flag = c.scratch / "slow"
     c.stop(["n3"], signal.SIGTERM)
-    c.start("n3", env={**os.environ, "LD_PRELOAD": str(shim), "SLOW_FLAG": str(flag)})
+    c.start("n3", env=faulty_disk("pwrite", "hangs", "/wal/", during=flag))
     failed = 0
     for _ in range(4):
         time.sleep(1)

@@ -5,22 +5,29 @@ A script that open.txt lists is expected to fail, and no outcome of it fails the
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 LOGS = ROOT / "target" / "bugs"
-OPEN, SHORT = (
-    {line for line in (HERE / name).read_text().splitlines() if line and not line.startswith("#")}
-    for name in ("open.txt", "short.txt")
-)
+LISTS = {
+    name: [
+        line.split() for line in (HERE / name).read_text().splitlines() if line and not line.startswith("#")
+    ]
+    for name in ("open.txt", "short.txt", "guards.txt")
+}
+OPEN, SHORT, GUARDED = ({words[0] for words in lines} for lines in LISTS.values())
 # CI waits for the open ones. One of the others waits out a period of 20 minutes.
 MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
+# This one's log must be read at a steady rate, which other scripts' clusters can interrupt.
+ALONE = {"crowded-log-gets-nolog"}
 
 
 def run(name: str) -> str:
@@ -46,6 +53,21 @@ def run(name: str) -> str:
     return "skipped" if is_expected else "failed" if status else "passed"
 
 
+def flaws(scripts: set[str]) -> Iterator[str]:
+    """Each script must be in just one list, and each guard must be a test that CI runs and expects to pass."""
+    counts = Counter([*OPEN, *SHORT, *GUARDED])
+    for name in sorted(scripts | set(counts)):
+        if name not in scripts:
+            yield f"{name} is listed, but there is no such script"
+        elif counts[name] != 1:
+            yield f"{name} must be in exactly one of {', '.join(LISTS)}"
+    for name, file, test in LISTS["guards.txt"]:
+        source = (ROOT / file).read_text() if (ROOT / file).exists() else ""
+        found = re.search(rf"((?:#\[.*\n *)+)(?:async )?fn {test}\(", source)
+        if not found or "test" not in found[1] or re.search("ignore|should_panic", found[1]):
+            yield f"{name} has lost its guard: {file} has no test {test} that must pass"
+
+
 def main() -> None:
     scripts = {path.stem for path in HERE.glob("*-*.py")}
     parser = argparse.ArgumentParser(description=__doc__)
@@ -54,15 +76,19 @@ def main() -> None:
     group.add_argument("--open", action="store_true", help="only those of known issues")
     group.add_argument("--fixed", action="store_true", help="only those of bugs that are fixed")
     group.add_argument("--short", action="store_true", help="only those that short.txt lists")
+    group.add_argument("--check", action="store_true", help="none, but check the lists")
     parser.add_argument("--jobs", type=int, default=4, help="how many run at once")
     options = parser.parse_args()
-    if unknown := {*options.names, *OPEN, *SHORT} - scripts:
+    if options.check:
+        sys.exit("\n".join(f"error: {flaw}" for flaw in flaws(scripts)) or None)
+    if unknown := {*options.names, *OPEN, *SHORT, *ALONE} - scripts:
         sys.exit(f"error: there is no script called {' or '.join(sorted(unknown))}")
     names = set(options.names) or (SHORT if options.short else scripts)
     names = names & OPEN if options.open else names - OPEN if options.fixed else names
     LOGS.mkdir(parents=True, exist_ok=True)
+    counts = Counter(map(run, sorted(names & ALONE)))
     with ThreadPoolExecutor(options.jobs) as pool:
-        counts = Counter(pool.map(run, sorted(names)))
+        counts.update(pool.map(run, sorted(names - ALONE)))
     print(f"bugs: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
     sys.exit(counts["failed"] > 0)
 

@@ -14,21 +14,17 @@ write is lost with no alert.
 import os
 import shutil
 import signal
-import subprocess
 import threading
 import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s") as c:
-    shim, flag, backup = c.scratch / "slow.so", c.scratch / "slow", c.scratch / "wal-before"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).resolve().with_name("core-slow-log.c")],
-        check=True,
-    )
+    flag, backup = c.scratch / "slow", c.scratch / "wal-before"
     whole = lambda: c.ask("status")["under_replicated"] == 0
     leads = lambda name: any(node["name"] == name and node["leaders"] for node in c.ask("status")["nodes"])
     r = c.conn()
@@ -38,7 +34,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s") as c:
     a, dark = [name for name in c.named(role="node") if name != leader]
     c.prepare_cuts([a, dark])
     c.stop([leader], signal.SIGTERM)
-    c.start(leader, env={**os.environ, "LD_PRELOAD": str(shim), "SLOW_FLAG": str(flag)})
+    c.start(leader, env=faulty_disk("pwrite", "hangs", "/wal/", during=flag))
     time.sleep(2)
     until(lambda: whole() and leads(leader), 30, "the usual leader")
     c.cut((a, dark))

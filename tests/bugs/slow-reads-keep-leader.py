@@ -2,7 +2,7 @@
 
 Promise: docs/internals/architecture.md: a node hands over all its ranges "when requests have lately waited there for 10 ms on
 average, and four times as long as at its peers".
-Trigger: each read of the leader's disk takes 300 ms, as on a failing or throttled disk (slow-reads.c), while clients
+Trigger: each read of the leader's disk takes 300 ms, as on a failing or throttled disk, while clients
 read 200 uncached keys a second and write a few.
 Expected: it goes on probation, and the two sound voters serve, as when its syncs are that slow (CONTROL=1).
 Got: a node's cost counts its event loop and its log's syncs, but no read. No one read takes 700 ms, so it is healthy too.
@@ -13,19 +13,15 @@ import os
 import random
 import signal
 import statistics
-import subprocess
 import threading
 import time
-from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 KEYS = 100_000
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="10s", memory="128MiB") as c:
-    shim = c.scratch / "slow.so"
-    source = Path(__file__).resolve().with_name("slow-reads.c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, source], check=True)
     r = c.conn()
     for first in range(0, KEYS, 200):
         assert (
@@ -34,7 +30,13 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10s", memory="128MiB") as c
     for name in c.named(role="node"):
         c.stop([name], signal.SIGTERM)
         c.start(
-            name, env={"SLOW_MS": "300", **os.environ, "LD_PRELOAD": str(shim), "SLOW": str(c.scratch / name)}
+            name,
+            env=faulty_disk(
+                "fdatasync" if os.environ.get("CONTROL") else "pread",
+                int(os.environ.get("SLOW_MS", "300")),
+                during=c.scratch / f"{name}.slow",
+                cold=True,
+            ),
         )
         until(lambda: c.ask("status")["under_replicated"] == 0 and r("SET", "k", 0) == b"OK", 30, "whole")
         time.sleep(1)
@@ -42,7 +44,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10s", memory="128MiB") as c
     victim = c.ask("locate", "k")["leader"]
     if os.environ.get("FOLLOWER"):
         victim = sorted(set(c.named(role="node")) - {victim})[int(os.environ["FOLLOWER"])]
-    (c.scratch / f"{victim}.{'sync' if os.environ.get('CONTROL') else 'read'}").touch()
+    (c.scratch / f"{victim}.slow").touch()
     start, seen = now(), []
 
     def client() -> None:

@@ -1,30 +1,24 @@
 """Docs/storage.md: "A sync or a read hangs for 700 ms: the node says that it is unhealthy, and its ranges
 fail over."
 
-Trigger: on one node, syncs in `store/` hang (a preloaded delay, hang.c), while those of `wal/` go on.
+Trigger: on one node, syncs in `store/` hang (a preloaded delay), while those of `wal/` go on.
 Expected: its ranges fail over, as with CONTROL=1, where the syncs of `wal/` hang in their place. Happens:
 once its buffer has filled, the node refuses every write, and goes on leading.
 """
 
 import os
 import signal
-import subprocess
 import time
-from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_faults import faulty_disk
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", memory="128MiB") as c:
-    shim, flag = c.scratch / "hang.so", c.scratch / "hang.sync"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).resolve().with_name("hang.c")],
-        check=True,
-    )
     r, leader = c.conn(), lambda: c.ask("locate", "k")["leader"]
     for name in c.named(role="node"):
         c.stop([name], signal.SIGTERM)
-        c.start(name, env={**os.environ, "LD_PRELOAD": str(shim), "HANG": str(c.scratch / name)})
+        c.start(name, env=faulty_disk("fsync fdatasync", "hangs", during=c.scratch / f"{name}.sync"))
         until(lambda: c.ask("status")["under_replicated"] == 0 and r("SET", "k", 0) == b"OK", 30, "whole")
         time.sleep(1)
     time.sleep(4)

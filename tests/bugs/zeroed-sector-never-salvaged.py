@@ -8,22 +8,19 @@ CONTROL=1: the sector comes back with its contents.
 """
 
 import os
+import re
 import signal
-import subprocess
 import time
 from pathlib import Path
 
-import kit
 from kit import Cluster, isolate, now, until, verdict
+from kit_faults import bad_sector
 from kit_operators import fill, patiently, waits
 from kit_tables import readable
 
 isolate()
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c:
-    shim, switch, nodes = c.scratch / "sector.so", c.scratch / "switch", c.named(role="node")
-    source = Path(kit.__file__).with_name("bad-sector.c").read_text()
-    source = source.replace("if (at <= bad", f'if (!access("{switch}", F_OK) && at <= bad')
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, "-xc", "-"], input=source, text=True, check=True)
+    switch, nodes = c.scratch / "switch", c.named(role="node")
     rows = {f"key:{n:08}": b"<%06d>" % n + os.urandom(1000) for n in range(20_000)}
     fill(c.conn(), rows.items())
     time.sleep(3)
@@ -31,17 +28,19 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c
     c.stop(nodes, signal.SIGTERM)
     store, log = Path(c.processes[hit]["data_dir"]) / "store", Path(c.processes[hit]["log"])
     [(table, at)] = [(it, at) for it in store.glob("*.table") if (at := readable(it).find(b"<000500>")) >= 0]
+    # The last sections may have only a few rows each.
+    last_keys = [f"key:{int(n):08}" for n in re.findall(rb"<(\d{6})>", readable(table))[-200:]]
     if os.environ.get("WHERE") != "row":
         # The last filter lies just before the short index of sections.
         at = table.stat().st_size - int(os.environ.get("BACK", "800"))
         # A node reads its filters as it starts, so only a sector that is bad by then is met by a lookup.
         switch.touch()
-    faulty = {**os.environ, "LD_PRELOAD": str(shim), "BAD_FILE": str(table), "BAD_AT": str(at)}
+    faulty = bad_sector(table, at, switch)
     for name in nodes:
         c.start(name, env=faulty if name == hit else None)
     until(lambda: not c.runs(hit) or waits(c, 2).returncode == 0, 30, "its start")
     switch.touch()
-    for key in [list(rows)[500], *list(rows)[::100]]:
+    for key in [list(rows)[500], *list(rows)[::100], *last_keys]:
         if c.runs(hit):
             patiently(c, 0, "GET", key)
     until(lambda: not c.runs(hit), 5, "its exit")

@@ -23,7 +23,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 def feed_port(cluster: Cluster) -> int:
-    return int(json.loads((cluster.folder / "cluster.json").read_text())["feed"].rpartition(":")[2])
+    return int(json.loads((cluster.dir / "cluster.json").read_text())["feed"].rpartition(":")[2])
 
 
 def records(feed: Any, stream: str) -> list[dict[bytes, bytes]]:
@@ -73,8 +73,8 @@ def test_tls_and_a_user_with_a_prefix(tmp_path: Path) -> None:
     )
     with contextlib.closing(Cluster(tmp_path / "cluster", 1, "--feeders=1")) as cluster:
         redis.Redis("127.0.0.1", cluster.port, password=cluster.password).mset({"{ann}": 1, "{bob}": 2})
-        cluster.kill("feeder1")
-        cluster.restart("feeder1", "--tls-certificate", certificate, "--tls-key", key)
+        cluster.stop(["feeder1"])
+        cluster.start("feeder1", "--tls-certificate", certificate, "--tls-key", key)
 
         def connect(user: str, password: str) -> Any:
             return redis.Redis(
@@ -92,9 +92,9 @@ def test_tls_and_a_user_with_a_prefix(tmp_path: Path) -> None:
             return False
 
         def change_user(*words: str) -> Any:
-            argv = [str(PROGRAM), "user", "--json", f"--users={cluster.folder}/users.toml", *words]
+            argv = [str(PROGRAM), "user", "--json", f"--users={cluster.dir}/users.toml", *words]
             printed = subprocess.run(argv, capture_output=True, check=True).stdout
-            cluster.send_signal("feeder1", signal.SIGHUP)
+            cluster.send(["feeder1"], signal.SIGHUP)
             return json.loads(printed)
 
         wait_until("the feeder is back", lambda: answers(connect("default", cluster.password)))

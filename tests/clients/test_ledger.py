@@ -47,7 +47,7 @@ def proxies(cluster: Cluster) -> Iterator[list[LossyProxy]]:
 
 
 def test_the_example_runs_and_a_second_run_moves_no_money(cluster: Cluster) -> None:
-    argv = [sys.executable, str(ROOT / "examples/ledger/ledger.py"), str(cluster.folder)]
+    argv = [sys.executable, str(ROOT / "examples/ledger/ledger.py"), str(cluster.dir)]
     first, second = (subprocess.check_output(argv, text=True) for _ in range(2))
     assert "the same debit, resent: alice is left with 7500" in first
     assert "at their deadline: 1" in first
@@ -146,18 +146,18 @@ def faults(cluster: Cluster) -> Iterator[None]:
         return str(cluster.ask("locate", f"{{{ACCOUNTS[0]}}}:balance")["leader"])
 
     yield
-    for router in cluster.names("router"):
+    for router in cluster.named(role="router"):
         victims = [router, leader()]
         for name in victims:
-            cluster.kill(name)
+            cluster.stop([name])
         yield
         for name in victims:
-            cluster.restart(name)
+            cluster.start(name)
         yield
 
     # This one never returns, so the accounts and their kept ids have to move.
     lost = leader()
-    cluster.kill(lost)
+    cluster.stop([lost])
     yield
     wait_until(
         f"{lost} holds nothing",
@@ -165,11 +165,11 @@ def faults(cluster: Cluster) -> Iterator[None]:
     )
     yield
 
-    survivors = [name for name in cluster.names("node") if name != lost]
+    survivors = [name for name in cluster.named(role="node") if name != lost]
     for name in survivors:
-        cluster.kill(name)
+        cluster.stop([name])
     for name in survivors:
-        cluster.restart(name)
+        cluster.start(name)
     yield
 
 

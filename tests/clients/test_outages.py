@@ -27,7 +27,7 @@ def test_a_range_that_is_down_stops_no_earlier_command_of_a_pipeline(cluster: Cl
 
     assert all(outcomes(payments(CUSTOMERS)))
     for name in victims:
-        cluster.kill(name)
+        cluster.stop([name])
     wait_until("the other ranges serve", lambda: all(outcomes(payments(served))))
 
     payers, expected = [*served, stranded], [*(True for _ in served), False]
@@ -35,6 +35,6 @@ def test_a_range_that_is_down_stops_no_earlier_command_of_a_pipeline(cluster: Cl
     assert outcomes([("MGET", payer, bank) for payer in payers]) == expected
 
     for name in victims:
-        cluster.restart(name)
+        cluster.start(name)
     wait_until("all ranges are back", lambda: all(outcomes(payments(CUSTOMERS))))
     assert sum(map(int, client.mget(CUSTOMERS))) == 0

@@ -42,13 +42,13 @@ def succeeds(call: Callable[[], object]) -> bool:
 
 
 def edit_users(cluster: Cluster, *words: str) -> None:
-    argv = [str(PROGRAM), "user", f"--users={cluster.folder / 'users.toml'}", *words]
+    argv = [str(PROGRAM), "user", f"--users={cluster.dir / 'users.toml'}", *words]
     subprocess.run(argv, input=PASSWORD.encode(), stdout=subprocess.DEVNULL, check=True)
 
 
 def add_user(cluster: Cluster, name: str) -> Any:
     edit_users(cluster, "add", name, f"--prefix={name}:", "--password-stdin")
-    cluster.send_signal("router1", signal.SIGHUP)
+    cluster.send(["router1"], signal.SIGHUP)
     client = connect(cluster, username=name, password=PASSWORD)
     wait_until("the router has the user", lambda: succeeds(client.ping))
     return client
@@ -79,9 +79,7 @@ def test_new_rights_leave_a_pipeline_alone(cluster: Cluster) -> None:
     client = add_user(cluster, "teller")
     edit_users(cluster, "remove", "teller")
     edit_users(cluster, "add", "teller", "--prefix=teller:", "--prefix=report:", "--password-stdin")
-    errors = disturb_pipeline(
-        cluster, client, "teller", lambda: cluster.send_signal("router1", signal.SIGHUP)
-    )
+    errors = disturb_pipeline(cluster, client, "teller", lambda: cluster.send(["router1"], signal.SIGHUP))
     assert not any("NOAUTH" in str(error) for error in errors)
     wait_until("the new rights hold", lambda: succeeds(lambda: client.set("report:1", 1)))
 
@@ -89,13 +87,13 @@ def test_new_rights_leave_a_pipeline_alone(cluster: Cluster) -> None:
 def test_a_new_password_has_no_pipeline_sent_again(cluster: Cluster) -> None:
     """The client can log in again at once, as one does that fetches its password from a vault."""
     client = add_user(cluster, "clerk")
-    users = cluster.folder / "users.toml"
+    users = cluster.dir / "users.toml"
     argv = [str(PROGRAM), "user", f"--users={users}", "password", "clerk", "--password-stdin"]
     subprocess.run(argv, input=b"q" * 24, stdout=subprocess.DEVNULL, check=True)
     connection = client.connection_pool.get_connection()
     connection.password = "q" * 24
     client.connection_pool.release(connection)
-    disturb_pipeline(cluster, client, "clerk", lambda: cluster.send_signal("router1", signal.SIGHUP))
+    disturb_pipeline(cluster, client, "clerk", lambda: cluster.send(["router1"], signal.SIGHUP))
 
     def is_served_after_a_pause() -> bool:
         time.sleep(1.5)
@@ -106,8 +104,8 @@ def test_a_new_password_has_no_pipeline_sent_again(cluster: Cluster) -> None:
 
 def test_a_router_that_is_restarted_has_no_pipeline_sent_again(cluster: Cluster) -> None:
     def restart() -> None:
-        cluster.kill("router1", signal.SIGTERM)
-        cluster.restart("router1")
+        cluster.stop(["router1"], signal.SIGTERM)
+        cluster.start("router1")
 
     client = connect(cluster)
     disturb_pipeline(cluster, client, "restarted", restart)
@@ -160,12 +158,12 @@ def test_a_slow_pipeline_that_overfills_its_socket_is_not_sent_again(cluster: Cl
 def test_a_router_that_wakes_runs_no_write_that_its_client_has_given_up(cluster: Cluster) -> None:
     client = connect(cluster)
     client.ping()
-    cluster.send_signal("router1", signal.SIGSTOP)
+    cluster.send(["router1"], signal.SIGSTOP)
     with ThreadPoolExecutor(1) as pool:
         time.sleep(1)
         sending = pool.submit(client.incr, "woken")
         time.sleep(6)
-        cluster.send_signal("router1", signal.SIGCONT)
+        cluster.send(["router1"], signal.SIGCONT)
         with contextlib.suppress(redis.ResponseError):
             sending.result()
     assert connect(cluster, 1).get("woken") in (None, b"1")
@@ -213,7 +211,7 @@ def test_a_failed_read_has_no_debit_behind_it_sent_again(cluster: Cluster) -> No
     lost = voters[down][:2]
     sound = next(key for key, own in voters.items() if not set(lost) <= set(own))
     for node in lost:
-        cluster.kill(node)
+        cluster.stop([node])
     for name, debit in CLIENTS.items():
         balance = sound + name
         wait_until("the sound range serves", lambda: succeeds(lambda: client.set(balance, 1000)))  # noqa: B023

@@ -27,9 +27,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 
 def as_purger(cluster: Cluster) -> Routers:
-    argv = [str(PROGRAM), "user", f"--users={cluster.folder}/users.toml", "add", "purger", "--delete-spans"]
+    argv = [str(PROGRAM), "user", f"--users={cluster.dir}/users.toml", "add", "purger", "--delete-spans"]
     password = subprocess.check_output(argv, text=True).strip()
-    cluster.send_signal("router1", signal.SIGHUP)
+    cluster.send(["router1"], signal.SIGHUP)
     routers = Routers(cluster.routers, password, "purger")
 
     def is_known() -> bool:

@@ -4,7 +4,7 @@ import socket
 from collections.abc import Sequence
 from typing import TypeAlias
 
-from cluster import PATIENCE_S
+from tests.dev import PATIENCE_S
 
 Request: TypeAlias = Sequence[bytes]
 Reply: TypeAlias = tuple[bytes, "bytes | list[Reply] | None"]

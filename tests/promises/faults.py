@@ -30,7 +30,7 @@ class Victims:
         place = bed.ask("locate", key)
         leader = place["leader"] or place["voters"][0]
         follower, third = random.sample([voter for voter in place["voters"] if voter != leader], 2)
-        approver, router = (random.choice(bed.names(role)) for role in ("approver", "router"))
+        approver, router = (random.choice(bed.named(role=role)) for role in ("approver", "router"))
         return cls(leader, follower, third, approver, router)
 
 
@@ -112,7 +112,7 @@ def roll_back_an_approver_during_repair(bed: Testbed, victims: Victims) -> None:
 
 
 def kill_the_control_plane_and_a_leader(bed: Testbed, victims: Victims) -> None:
-    with bed.killed(*bed.names("approver"), *bed.names("coordinator")), bed.paused(victims.leader):
+    with bed.killed(*bed.named(role="approver"), *bed.named(role="coordinator")), bed.paused(victims.leader):
         sleep(2 * BRIEF_S)
 
 
@@ -130,7 +130,7 @@ def pause_a_rack(bed: Testbed, victims: Victims) -> None:
 
 
 def wipe_the_control_plane_in_part(bed: Testbed, victims: Victims) -> None:
-    names = [victims.approver, victims.router, *bed.names("coordinator")]
+    names = [victims.approver, victims.router, *bed.named(role="coordinator")]
     with bed.killed(victims.leader), bed.killed(*names):
         for name in names:
             bed.wipe_disk(name)

@@ -8,11 +8,13 @@ from collections.abc import Iterator
 from random import Random
 from typing import Any
 
+from tests.dev import PATIENCE_S, ClusterError
+
 from .clients import Crew
 from .record import Command, Record, Reply, error_of, is_unanswered
 from .service import expecting
 from .session import Session
-from .testbed import PATIENCE_S, ClusterError, Testbed
+from .testbed import Testbed
 
 START, END = "{v", "{w"
 TAGS = [f"{{v{number:04}}}" for number in range(4000)]
@@ -61,7 +63,7 @@ def _purge_while_a_node_fails(bed: Testbed, session: Session, node: str) -> None
 
 
 def _kill_a_restore(bed: Testbed, session: Session, restore: list[str], after_s: float) -> None:
-    argv = [str(bed.programs / "countersign"), *restore, "--parallel=1", f"--dir={bed.folder}"]
+    argv = [str(bed.bin / "countersign"), *restore, "--parallel=1", f"--dir={bed.dir}"]
     with subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         while error_of(session.send(["GET", TAGS[-1] + "balance"])[0]) != "TRYAGAINLATER":
             if process.poll() is not None:
@@ -73,7 +75,7 @@ def _kill_a_restore(bed: Testbed, session: Session, restore: list[str], after_s:
 
 
 def purge_and_restore(bed: Testbed, random: Random) -> None:
-    session = Session("archive", bed.routers, bed.password, bed.folder.parent, 0)
+    session = Session("archive", bed.routers, bed.password, bed.dir.parent, 0)
     balances = [["GET", tag + "balance"] for tag in TAGS]
     postings = list(map(_posting, TAGS))
 
@@ -112,7 +114,7 @@ def purge_and_restore(bed: Testbed, random: Random) -> None:
         with bed.killed(node := any_node()):
             bed.wipe_disk(node)
         bed.wait_until_healthy()
-        with bed.killed(*bed.names("node")):
+        with bed.killed(*bed.named(role="node")):
             pass
         bed.wait_until_healthy()
         stays_closed("after a lost disk and a crash of every node")

@@ -15,10 +15,12 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from random import Random
 
+from tests.dev import ClusterError
+
 from . import clients, faults, markets, moments
 from .record import READER, RESTORED, EventLog, Record, error_of
 from .session import Session
-from .testbed import ClusterError, Testbed
+from .testbed import Testbed
 
 POLL_S = 0.5
 CALM_S = 1.0
@@ -95,9 +97,9 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
             audit(bed)
             # Drills find processes by the ids in cluster.json, which resuming brings up to date.
             with bed.outage(list(bed.processes)):
-                bed.stop()
-                bed.programs = plan.programs
-                bed.start()
+                bed.stop_dev()
+                bed.bin = plan.programs
+                bed.start_dev()
             for name in plan.drills:
                 bed.wait_until_healthy()
                 _drill(bed, name)
@@ -156,7 +158,7 @@ def strike(bed: Testbed, drawn: list[faults.Fault], random: Random) -> None:
 def _drill(bed: Testbed, name: str) -> None:
     print(f"{time.strftime('%X')} drill {name}", flush=True)
     since = time.monotonic()
-    argv = [str(bed.programs / "countersign-drill"), name, f"--dir={bed.folder}", "--json", "--no-load"]
+    argv = [str(bed.bin / "countersign-drill"), name, f"--dir={bed.dir}", "--json", "--no-load"]
     ended = subprocess.run(argv, capture_output=True, text=True)
     report = json.loads(ended.stdout or "{}")
     bed.events.add(
@@ -185,7 +187,7 @@ def audit(bed: Testbed) -> None:
 
 
 def copy_from_logs(bed: Testbed, plan: Plan) -> None:
-    for log in [*bed.folder.glob("logs/*.log"), plan.folder / "output.log"]:
+    for log in [*bed.dir.glob("logs/*.log"), plan.folder / "output.log"]:
         for line in log.read_text().splitlines():
             if "panicked" in line:
                 bed.events.add("trouble", what=f"{log.name}: {line}")

@@ -13,11 +13,12 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from tests.dev import PATIENCE_S
 from tests.launcher import PROGRAMS
 
 from .record import LOST, EventLog, Reply, error_of, is_unanswered
 from .session import Session
-from .testbed import PATIENCE_S, Testbed
+from .testbed import Testbed
 
 KEYS = [f"k{number:04}" for number in range(9000)]
 """Each starts a range. Two racks of five share about 2,700, which is past the bound on other listings."""
@@ -29,7 +30,7 @@ PIPELINE = 200
 def _sessions(bed: Testbed, router: str, count: int = CONNECTIONS) -> list[Session]:
     """Logged in, and so each on a thread of the router."""
     routers = {router: bed.routers[router]}
-    sessions = [Session(f"{router}-{n}", routers, bed.password, bed.folder.parent, 0) for n in range(count)]
+    sessions = [Session(f"{router}-{n}", routers, bed.password, bed.dir.parent, 0) for n in range(count)]
     for session in sessions:
         session.send(["PING"])
     return sessions
@@ -84,7 +85,7 @@ def a_stopping_router_answers_all_that_it_ran(bed: Testbed) -> Iterator[str]:
     with ThreadPoolExecutor(CONNECTIONS) as pool:
         counts = pool.map(count, sessions)
         time.sleep(1)
-        bed.send_signal(["router2"], signal.SIGTERM)
+        bed.send(["router2"], signal.SIGTERM)
     with closing(_sessions(bed, "router1", 1)[0]) as reader:
         for session, answered in zip(sessions, counts, strict=True):
             if (stored := reader.send(["GET", session.name])[0]) != str(answered):
@@ -93,10 +94,10 @@ def a_stopping_router_answers_all_that_it_ran(bed: Testbed) -> Iterator[str]:
 
 def a_removed_user_is_logged_out_everywhere(bed: Testbed) -> Iterator[str]:
     sessions = _sessions(bed, "router1")
-    user = [str(bed.programs / "countersign"), "user", f"--users={bed.folder / 'users.toml'}"]
+    user = [str(bed.bin / "countersign"), "user", f"--users={bed.dir / 'users.toml'}"]
     for change in (["add", "ann"], ["remove", "default"]):
         subprocess.run([*user, *change], check=True, capture_output=True)
-    bed.send_signal(["router1"], signal.SIGHUP)
+    bed.send(["router1"], signal.SIGHUP)
     deadline = time.monotonic() + PATIENCE_S
     for session in sessions:
         while error_of(reply := session.send(["GET", "scanned000"])[0]) not in ("NOAUTH", "NOAUTHANYMORE"):

@@ -15,11 +15,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from random import Random
 
+from tests.dev import ClusterError
+
 from . import faults, run
 from .clients import GROUPS, READ_BACK_PATIENCE_S, Crew, Script, any_command, clerk, mixer, tokens, watcher
 from .record import READER, Command, EventLog, Record, is_unanswered
 from .session import Session
-from .testbed import ClusterError, Testbed
+from .testbed import Testbed
 
 USUAL: Crew = [(mixer, 0), (mixer, 3), (mixer, 1), (mixer, 4), (watcher, 0), (watcher, 1), (clerk, 0)]
 BATCH_TAGS = 50
@@ -121,7 +123,7 @@ def _overload(bed: Testbed, _: run.Plan) -> Callable[[], None]:
     bed.confine_nodes({max(os.sched_getaffinity(0))})
 
     def flood() -> None:
-        argv = [str(bed.programs / "countersign"), "bench", f"--dir={bed.folder}", "--json", *FLOOD]
+        argv = [str(bed.bin / "countersign"), "bench", f"--dir={bed.dir}", "--json", *FLOOD]
         ended = subprocess.run(argv, capture_output=True, text=True)
         report = json.loads(ended.stdout or "{}")
         figures = {field: report.get(field) for field in ("served", "errors", "wrong", "examples")}
@@ -218,7 +220,7 @@ def make_strained_record(plan: run.Plan, name: str) -> None:
             try:
                 with run.clients_running(bed, plan, strain.crews):
                     _strike(bed, strain, step, Random(plan.seed))
-                bed.events.add("disk", bytes_read=sum(map(bed.bytes_read_from_disk, bed.names("node"))))
+                bed.events.add("disk", bytes_read=sum(map(bed.bytes_read_from_disk, bed.named(role="node"))))
             finally:
                 _read_back(bed, plan)
                 run.audit(bed)

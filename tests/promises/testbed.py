@@ -3,32 +3,26 @@
 import contextlib
 import json
 import os
-import select
 import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from tests.dev import PATIENCE_S, ClusterError, Dev
 from tests.launcher import Launcher
 
 from .clients import GROUPS
 from .record import EventLog
 
 DEAD_AFTER_S = 3
-PATIENCE_S = 120
-"""Marks a hang, and is no speed target."""
 ROUTERS = 2
 SHAPE = ["--nodes=10", "--racks=5", "--range-bytes=256KiB", "--memory=256MiB"]
 
 
-class ClusterError(Exception):
-    """The cluster did not heal, or a process ended by itself."""
-
-
-class Testbed:
+class Testbed(Dev):
     def __init__(
         self,
         programs: Path,
@@ -37,92 +31,62 @@ class Testbed:
         shape: Sequence[str] = SHAPE,
         split_keys: Sequence[str] = GROUPS[1:],
     ) -> None:
-        self.programs = programs
-        self.folder = folder / "cluster"
+        super().__init__(programs, folder / "cluster")
         self.events = events
         self.backup = folder / "backup"
         self._stash = folder / "old-disks"
         self._output = (folder / "output.log").open("a")
         splits = folder / "splits.txt"
         splits.write_text("".join(f"{key}\n" for key in split_keys))
-        self._argv = [f"--dir={self.folder}", *shape, f"--split-keys={splits}"]
+        self._argv = [f"--dir={self.dir}", *shape, f"--split-keys={splits}"]
         self._argv += [f"--dead-after={DEAD_AFTER_S}s", "--delete-after=5s", f"--routers={ROUTERS}"]
         self._node_cores = os.sched_getaffinity(0)
-        self._restarted: list[subprocess.Popen[bytes]] = []
-        self._handles: dict[str, int] = {}
-        """Process descriptors, so that a signal can never reach a stranger who got a dead process's id."""
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         with contextlib.closing(Launcher()) as self._launcher:
-            self.start()
+            self.start_dev()
             try:
                 yield
             finally:
-                self.stop()
+                self.stop_dev()
 
-    def start(self) -> None:
-        self._launcher.start(self.programs / "countersign", *self._argv)
-        described = json.loads((self.folder / "cluster.json").read_text())
-        self.password: str = described["password"]
-        self.processes: dict[str, Any] = {process["name"]: process for process in described["processes"]}
-        self.routers: dict[str, str] = dict(zip(self.names("router"), described["routers"], strict=True))
-        self._handles = {name: os.pidfd_open(process["pid"]) for name, process in self.processes.items()}
+    def start_dev(self) -> None:
+        self._launcher.start(self.bin / "countersign", *self._argv)
+        addresses = self.describe()
+        self.routers = dict(zip(self.named(role="router"), addresses, strict=True))
+        self._check_all_run()
 
-    def stop(self) -> None:
-        self.send_signal(list(self._handles), signal.SIGCONT)
+    def _check_all_run(self) -> None:
+        if ended := [name for name in self.processes if not self.runs(name)]:
+            raise ClusterError(f"{ended} ended unasked")
+
+    def stop_dev(self) -> None:
+        self.send(self.processes, signal.SIGCONT)
         self._launcher.stop()
-        survivors = [name for name in self._handles if not self._has_ended(name, within_s=10)]
-        self.send_signal(survivors, signal.SIGKILL)
-        for process in self._restarted:
-            process.wait()
-        while self._handles:
-            os.close(self._handles.popitem()[1])
+        survivors = [name for name in self.processes if self.runs(name, after_s=10)]
+        self.kill_all()
         if survivors:
             self.events.add("trouble", what=f"{survivors} outlived dev")
 
-    def names(self, role: str) -> list[str]:
-        return [name for name, process in self.processes.items() if process["role"] == role]
-
     def rack_of(self, node: str) -> list[str]:
-        rack = self.processes[node]["rack"]
-        return [name for name in self.names("node") if self.processes[name]["rack"] == rack]
+        return self.named(role="node", rack=self.processes[node]["rack"])
 
     def ask(self, *command: str) -> Any:
         """An operator's command. None if it printed no answer."""
-        argv = [str(self.programs / "countersign"), *command, f"--dir={self.folder}", "--json"]
-        output = subprocess.run(argv, capture_output=True, timeout=PATIENCE_S).stdout
+        output = self.cli(*command, "--json").stdout
         return json.loads(output) if output else None
 
-    def run(self, *command: str) -> str:
-        """A command that must succeed."""
-        argv = [str(self.programs / "countersign"), *command]
-        environment = {**os.environ, "COUNTERSIGN_DIR": str(self.folder)}
-        ended = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S, env=environment)
-        if ended.returncode:
-            raise ClusterError(f"{command} failed: {ended.stderr}")
-        return ended.stdout.strip()
-
-    def enact(self, *change: str) -> None:
-        """Drafts a change, has two operators sign it, and submits it."""
-        proposal = self.folder / "proposal"
-        self.run("draft", *change, f"--out={proposal}")
-        for key in sorted(self.folder.glob("keys/op*.key"))[:2]:
-            self.run("sign", str(proposal), f"--charter={self.folder / 'charter'}", f"--key={key}")
-        self.run("submit", str(proposal))
-        proposal.unlink()
-
     def rotate_key(self, name: str) -> None:
-        key = self.folder / "next-key"
+        key = self.dir / "next-key"
         self.enact("rotate", name, f"--to={self.run('key', 'new', str(key))}")
-        key.replace(self.folder / f"keys/{name}.key")
+        key.replace(self.dir / f"keys/{name}.key")
 
     def wait_until_healthy(self) -> None:
         """Until no copy is in doubt, so that the next fault takes at most one copy of a range."""
         deadline = time.monotonic() + PATIENCE_S
         while True:
-            if ended := [name for name in self._handles if self._has_ended(name, within_s=0)]:
-                raise ClusterError(f"{ended} ended unasked")
+            self._check_all_run()
             status = self.ask("status")
             if (
                 status
@@ -156,7 +120,7 @@ class Testbed:
 
     def allow_purges(self) -> None:
         """Gives the `default` user the right to `DELRANGE`, and restarts the routers to tell them."""
-        user = [str(self.programs / "countersign"), "user", f"--users={self.folder / 'users.toml'}"]
+        user = [str(self.bin / "countersign"), "user", f"--users={self.dir / 'users.toml'}"]
         subprocess.run([*user, "remove", "default"], check=True, capture_output=True)
         add = [*user, "add", "default", "--delete-spans", "--password-stdin"]
         subprocess.run(add, input=self.password, text=True, check=True, capture_output=True)
@@ -174,34 +138,28 @@ class Testbed:
     @contextlib.contextmanager
     def paused(self, *names: str) -> Iterator[None]:
         with self.outage(list(names)):
-            self.send_signal(list(names), signal.SIGSTOP)
+            self.send(list(names), signal.SIGSTOP)
             yield
-            self.send_signal(list(names), signal.SIGCONT)
+            self.send(list(names), signal.SIGCONT)
 
     @contextlib.contextmanager
     def killed(self, *names: str, by: signal.Signals = signal.SIGKILL) -> Iterator[None]:
         with self.outage(list(names)):
-            self.send_signal(list(names), by)
-            for name in names:
-                self._has_ended(name, within_s=PATIENCE_S)
+            self.stop(names, by)
             yield
             for name in names:
-                argv = self.processes[name]["argv"]
-                self._restarted.append(subprocess.Popen(argv, stdout=self._output, stderr=self._output))
-                os.close(self._handles[name])
-                self.processes[name]["pid"] = self._restarted[-1].pid
-                self._handles[name] = os.pidfd_open(self._restarted[-1].pid)
+                self.start(name, stdout=self._output, stderr=self._output)
                 self._confine(name)
 
     def confine_nodes(self, cores: set[int]) -> None:
         """Also those that are restarted later."""
         self._node_cores = cores
-        for name in self.names("node"):
+        for name in self.named(role="node"):
             self._confine(name)
 
     def evict_tables(self) -> None:
         """Drops the nodes' tables from the kernel's page cache, as if they were too large for it."""
-        for name in self.names("node"):
+        for name in self.named(role="node"):
             with contextlib.suppress(FileNotFoundError):
                 for table in Path(self.processes[name]["data_dir"]).glob("store/*.table"):
                     with contextlib.suppress(FileNotFoundError), table.open("rb") as file:
@@ -232,16 +190,17 @@ class Testbed:
 
     def lose_page(self, name: str) -> None:
         """Empties a stopped node's `--run-dir`, as a reboot does."""
-        shutil.rmtree(self.folder / "run" / name)
+        shutil.rmtree(self.dir / "run" / name)
 
     def restore_disk(self, name: str) -> None:
         self.wipe_disk(name)
         shutil.copytree(self._stash / name, self.processes[name]["data_dir"])
 
-    def send_signal(self, names: list[str], number: signal.Signals) -> None:
+    def send(self, names: Iterable[str], number: int) -> None:
+        """Passes over a process that has ended, which `wait_until_healthy` reports."""
         for name in names:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._handles[name], number)
+                super().send([name], number)
 
     def _confine(self, name: str) -> None:
         if self.processes[name]["role"] == "node":
@@ -250,8 +209,4 @@ class Testbed:
                     os.sched_setaffinity(int(thread.name), self._node_cores)
 
     def _can_stop(self, name: str) -> bool:
-        argv = [str(self.programs / "countersign"), "can-stop", name, f"--dir={self.folder}"]
-        return subprocess.run(argv, capture_output=True, timeout=PATIENCE_S).returncode == 0
-
-    def _has_ended(self, name: str, within_s: float) -> bool:
-        return bool(select.select([self._handles[name]], [], [], within_s)[0])
+        return self.cli("can-stop", name).returncode == 0

@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
+from tests.dev import PATIENCE_S, ClusterError
 from tests.launcher import PROGRAMS
 
 from . import faults, judge, restores, rising, run, service
@@ -25,7 +26,7 @@ from .clients import GROUPS, Crew
 from .record import READER, EventLog, Record
 from .service import expecting
 from .strain import ask_until_answered, repeating
-from .testbed import DEAD_AFTER_S, PATIENCE_S, ClusterError, Testbed
+from .testbed import DEAD_AFTER_S, Testbed
 from .trial_lies import the_judge_catches_false_records
 
 WATCH_S = 4.5
@@ -95,7 +96,7 @@ def restart_beside_a_dead_node(bed: Testbed, random: Random) -> None:
     ]
     for (case, gap_s, ending, reboots), lose in itertools.product(cases, [bed.killed, bed.paused]):
         _announce(bed, name := f"{case} ({lose.__name__})")
-        dead, restarted = random.sample(bed.names("node"), 2)
+        dead, restarted = random.sample(bed.named(role="node"), 2)
         with lose(dead):
             time.sleep(gap_s)
             for label in (name, name + ", again"):
@@ -109,12 +110,12 @@ def restart_beside_a_dead_node(bed: Testbed, random: Random) -> None:
 def crash_more_beside_a_dead_node(bed: Testbed, random: Random) -> None:
     for lose in (bed.killed, bed.paused):
         _announce(bed, f"a node and an approver are {lose.__name__}")
-        dead, *others = random.sample(bed.names("node"), 3)
-        with lose(dead, random.choice(bed.names("approver"))):
+        dead, *others = random.sample(bed.named(role="node"), 3)
+        with lose(dead, random.choice(bed.named(role="approver"))):
             for name, crashed in [
                 ("one other crashes", others[:1]),
                 ("both others crash", others),
-                ("the coordinators crash too", [*others, *bed.names("coordinator")]),
+                ("the coordinators crash too", [*others, *bed.named(role="coordinator")]),
             ]:
                 with bed.killed(*crashed):
                     pass
@@ -124,7 +125,7 @@ def crash_more_beside_a_dead_node(bed: Testbed, random: Random) -> None:
 
 def restart_without_a_proof(bed: Testbed, random: Random) -> None:
     _announce(bed, "a power cut")
-    dark, *others = random.sample(bed.names("node"), 3)
+    dark, *others = random.sample(bed.named(role="node"), 3)
     with contextlib.ExitStack() as down:
         with bed.paused(dark, *others), bed.killed(*others):
             down.enter_context(bed.killed(dark))
@@ -148,7 +149,7 @@ def come_back_unaided(bed: Testbed, random: Random) -> None:
             time.sleep(run.CALM_S)
 
     _announce(bed, name := "a long pause of two nodes")
-    with bed.paused(*random.sample(bed.names("node"), 2)):
+    with bed.paused(*random.sample(bed.named(role="node"), 2)):
         time.sleep(OLD_TIMER_S)
     served(name)
     _announce(bed, name := "a power cut, after which machines return one by one")
@@ -157,19 +158,19 @@ def come_back_unaided(bed: Testbed, random: Random) -> None:
             for process in random.sample(list(bed.processes), len(bed.processes)):
                 down.callback(time.sleep, random.uniform(0, DEAD_AFTER_S))
                 down.enter_context(bed.killed(process))
-        for node in bed.names("node"):
+        for node in bed.named(role="node"):
             bed.lose_page(node)
     served(name)
     _announce(bed, name := "crashes in quick succession")
     for _ in range(20):
-        with bed.killed(*random.sample(bed.names("node"), random.randint(1, 3))):
+        with bed.killed(*random.sample(bed.named(role="node"), random.randint(1, 3))):
             pass
         time.sleep(random.uniform(0, 0.8))
     served(name)
 
 
 def rotate_a_key_and_lose_a_disk(bed: Testbed, random: Random) -> None:
-    emptied = random.choice(bed.names("node"))
+    emptied = random.choice(bed.named(role="node"))
     _announce(bed, "a new key and an empty disk")
     with expecting(bed, "unbroken", "a new key and an empty disk, beside two sound copies"):
         with bed.killed(emptied):
@@ -184,7 +185,7 @@ def return_with_a_bad_disk(bed: Testbed, random: Random, rotates: bool = False) 
     """The only node that holds the latest writes is down."""
     for disk in ("an empty disk", "an old disk", "an old disk that was stopped cleanly"):
         _announce(bed, name := f"{'a new key and ' * rotates}{disk}, beside a lagging copy")
-        spoiled, lagging, holder = random.sample(bed.names("node"), 3)
+        spoiled, lagging, holder = random.sample(bed.named(role="node"), 3)
         with bed.killed(spoiled, by=signal.SIGTERM) if "cleanly" in disk else contextlib.nullcontext():
             bed.copy_disk(spoiled)
         bed.wait_until_healthy()
@@ -263,13 +264,13 @@ ALWAYS: list[judge.Promise] = [
 
 @contextlib.contextmanager
 def _busy(bed: Testbed, data: tuple[str, ...]) -> Iterator[None]:
-    bed.run("bench", f"--dir={bed.folder}", *data, "--preload", "--duration=0s")
+    bed.run("bench", f"--dir={bed.dir}", *data, "--preload", "--duration=0s")
 
     def load() -> None:
         argv = [
-            str(bed.programs / "countersign"),
+            str(bed.bin / "countersign"),
             "bench",
-            f"--dir={bed.folder}",
+            f"--dir={bed.dir}",
             *data,
             "--loaded",
             "--json",

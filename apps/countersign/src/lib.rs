@@ -129,6 +129,12 @@ impl Cli {
     pub fn run(self) -> Result<()> {
         // Whatever a command or a library makes may hold data or secrets, so it is for its owner only.
         rustix::process::umask(Mode::RWXG | Mode::RWXO);
+        if matches!(
+            self.command,
+            Command::Node(_) | Command::Router(_) | Command::Approver(_) | Command::Bench(_)
+        ) {
+            countersign_net::descriptors::enlarge_table();
+        }
         roles::stop::end_at_signals()?;
         match self.command {
             Command::Dev(args) => launch::dev::run(args),

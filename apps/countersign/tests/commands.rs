@@ -181,7 +181,23 @@ fn audit_tells_the_story_of_a_repair_and_its_export_verifies_offline() {
     let records = about_n1["records"].as_array().unwrap();
     let is_repair = |record: &&Value| record["action"] == "move" && record["outcome"] == "approved";
     let repairs: Vec<_> = records.iter().filter(is_repair).collect();
-    assert!(repairs.len() as u64 >= held && records.iter().any(|record| record["action"] == "died"));
+    // A balance move between two others may take out the dead voter, whose range then needs no repair.
+    let is_removal = |record: &&Value| record["action"] == "moved" && record["nodes"][0] == "n1";
+    let removals: Vec<_> = records.iter().filter(is_removal).collect();
+    assert!(removals.len() as u64 >= held && records.iter().any(|record| record["action"] == "died"));
+    let everything = audit(&cluster, &["--since", "1h"]).unwrap();
+    for removal in removals {
+        let is_before = |it: &&Value| {
+            it["ranges"] == removal["ranges"] && it["height"].as_u64() < removal["height"].as_u64()
+        };
+        let order =
+            everything["records"].as_array().unwrap().iter().filter(is_repair).rfind(is_before).unwrap();
+        let is_listed =
+            repairs.iter().any(|it| it["ranges"] == order["ranges"] && it["height"] == order["height"]);
+        let is_balance = order["detail"].as_str().unwrap().starts_with("balance");
+        let names_n1 = order["nodes"].as_array().unwrap().contains(&json!("n1"));
+        assert!(is_listed || (is_balance && !names_n1), "{order}");
+    }
     for repair in &repairs {
         assert!(repair["proposed_by"][0].as_str().unwrap().starts_with('c'));
         assert!(repair["signed_by"].as_array().unwrap().len() >= 3);

@@ -188,7 +188,7 @@ impl Rig<'_> {
     /// How the range's first order to end above this height ended.
     pub fn ending_since(&self, height: Height, range: RangeId) -> Option<Ending> {
         self.events_since(height).find_map(|event| match event {
-            Event::Finished { range: ended, ending } if *ended == range => Some(ending.clone()),
+            Event::Finished { range: ended, ending, .. } if *ended == range => Some(ending.clone()),
             _ => None,
         })
     }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_credentials::random;
+use countersign_rules::Map;
 use countersign_types::block::Head;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::starts::{Between, NewStart, StartId};
@@ -12,6 +13,7 @@ use countersign_types::wire::raft::{RaftMessage, Status, Term};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId};
 
+use crate::attempt::WAIT_FOR_ALERT;
 use crate::coordinator::idle_ranges;
 use crate::rig::{ANSWER_WITHIN, Habit, Rig};
 use crate::voice::Voice;
@@ -30,6 +32,14 @@ pub struct Target {
     /// The follower that is lied to, and its account of itself.
     pub victim: Seat,
     pub status: Status,
+}
+
+impl Target {
+    /// A voter that is neither the leader nor the victim.
+    pub fn third(&self) -> Result<Seat> {
+        let third = self.shape.voters.iter().find(|seat| ![self.leader, self.victim].contains(seat));
+        third.copied().context("the range has no third voter")
+    }
 }
 
 /// Stands in for a node that has been stopped, and answers its pings.
@@ -199,7 +209,7 @@ impl Rig<'_> {
         })
     }
 
-    /// Whether the victim now holds entries, or members, that no other copy does.
+    /// Whether the victim now holds entries or members that no other copy does, or any copy has members that nobody ordered.
     pub fn has_strayed(&mut self, target: &Target) -> Result<bool> {
         self.linger()?;
         let (_, victim) = self.interview(&target.shape, target.victim)?;
@@ -208,6 +218,34 @@ impl Rig<'_> {
             let (_, other) = self.interview(&target.shape, seat)?;
             (longest, newest) = (longest.max(other.last.index), newest.max(other.version));
         }
-        Ok(victim.version > newest || victim.last.index > longest + REPEATS as u64 / 2)
+        Ok(victim.version > newest
+            || victim.last.index > longest + REPEATS as u64 / 2
+            || (newest > target.shape.version && !self.was_ordered_on(&target.shape)?))
+    }
+
+    /// Whether the command log has let the range leave this shape. Nodes may have had that block before the drill.
+    fn was_ordered_on(&mut self, &Shape { range, version, .. }: &Shape) -> Result<bool> {
+        let is_ordered = |map: &Map| map.order(range).is_some() || map.version(range) != Some(version);
+        Ok(self.within(WAIT_FOR_ALERT, |rig| Ok(is_ordered(rig.map()).then_some(())))?.is_some())
+    }
+
+    /// Whether the victim's log has grown by a run of forgeries with this payload, which it may have passed on to all
+    /// the other copies. Clients make it grow too, so the drill reads the end of the run.
+    pub fn has_logged(&mut self, target: &Target, payload: &[u8]) -> Result<bool> {
+        let Target { ref shape, victim, ref status, .. } = *target;
+        let last = status.last.index + REPEATS as u64;
+        if self.interview(shape, victim)?.1.last.index < last {
+            return Ok(false);
+        }
+        let third = target.third()?;
+        let fetched = self.within(ANSWER_WITHIN, |rig| {
+            let fetch = Body::Raft(RaftMessage::Fetch { after: last - 1 });
+            let question = rig.note(shape.range, third, victim, 0, fetch)?;
+            rig.pose(third.node, victim.node, question, |note, _| match note.body {
+                Body::Raft(RaftMessage::Fetched { slice, .. }) if note.range == shape.range => Some(slice),
+                _ => None,
+            })
+        })?;
+        Ok(fetched.is_some_and(|slice| slice.view().entries().any(|(entry, _)| entry.payload == payload)))
     }
 }

@@ -6,11 +6,15 @@
 //! The function uses the approver's charter key. Sharing a key would be unsafe only if the approver could
 //! be made to sign the encoding of a chosen curve point, and it signs nothing but hashes.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use vrf_rfc9381::ec::edwards25519::EdVrfProof;
 use vrf_rfc9381::ec::edwards25519::tai::{EdVrfEdwards25519TaiPublicKey, EdVrfEdwards25519TaiSecretKey};
 use vrf_rfc9381::{Proof, Prover, Verifier};
 
+use crate::crypto::FORGEABLE;
 use crate::{Bytes, Charter, ClusterId, Hash, Identity, ProcessId, PublicKey, SecretKey};
 
 /// One process's contribution to one round of the beacon.
@@ -45,6 +49,16 @@ pub fn prove(key: &SecretKey, input: Hash) -> Bytes {
 
 /// The key's one output for this input, if the proof is genuine.
 pub fn output(key: &PublicKey, input: Hash, proof: &[u8]) -> Option<Hash> {
+    if !FORGEABLE {
+        return verify(key, input, proof);
+    }
+    // In the simulator every process checks the same proofs on one thread.
+    thread_local!(static KNOWN: RefCell<BTreeMap<Hash, Option<Hash>>> = RefCell::default());
+    let claim = Hash::of("beacon-claim", &(key, input, proof));
+    KNOWN.with_borrow_mut(|known| *known.entry(claim).or_insert_with(|| verify(key, input, proof)))
+}
+
+fn verify(key: &PublicKey, input: Hash, proof: &[u8]) -> Option<Hash> {
     let key = EdVrfEdwards25519TaiPublicKey::from_slice(&key.0).ok()?;
     let output = key.verify(&input.0, EdVrfProof::decode_pi(proof).ok()?).ok()?;
     Some(Hash::of("beacon-output", &output[..]))

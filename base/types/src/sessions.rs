@@ -70,6 +70,15 @@ pub enum Recall {
 /// last number of one reply or of a page.
 pub type Shed = Vec<(u64, (u64, u64))>;
 
+/// What a range drops when its replies are too large. That decides whether later entries run, so an entry must always be
+/// applied in the way of the release that logged it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shedding {
+    OldestReplies,
+    /// As earlier releases did.
+    WholeSessions,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Session {
     id: u64,
@@ -91,6 +100,10 @@ impl Session {
     /// How many replies have this number or a lower one.
     fn count_through(&self, number: u64) -> usize {
         self.replies.partition_point(|(other, _)| *other <= number)
+    }
+
+    fn reply_bytes(&self) -> usize {
+        self.replies.iter().map(|(_, reply)| cost(reply)).sum()
     }
 
     #[inline]
@@ -349,11 +362,17 @@ impl Sessions {
     }
 
     /// Must follow each [`record`](Self::record) and [`absorb`](Self::absorb). Only the pages show how much of them is
-    /// settled, and so whether a session has to go.
-    pub fn fit(&mut self, rows: &mut dyn Rows) -> Result<Shed, DiskError> {
+    /// settled, and so whether any replies have to go.
+    pub fn fit(&mut self, shedding: Shedding, rows: &mut dyn Rows) -> Result<Shed, DiskError> {
         let mut shed = Shed::new();
         if self.may_overflow(0) {
             (*self, shed) = self.gathered(rows)?;
+            while self.reply_bytes > MAX_REPLY_BYTES {
+                match shedding {
+                    Shedding::OldestReplies => self.shed_oldest_replies(&mut shed),
+                    Shedding::WholeSessions => self.shed_oldest_session(&mut shed),
+                }
+            }
         }
         Ok(shed)
     }
@@ -431,7 +450,7 @@ impl Sessions {
         if !self.pages.is_empty() {
             self.pages.retain(|page| page.session != session.id || page.numbers.1 >= session.floor);
         }
-        let mut shed = if self.is_overfull() { self.tidy() } else { Shed::new() };
+        let mut shed = if self.sessions.len() > MAX_SESSIONS { self.tidy() } else { Shed::new() };
         if is_forgotten {
             shed.push((ticket.session, (ticket.number, ticket.number)));
         }
@@ -455,11 +474,7 @@ impl Sessions {
         self.tidy();
     }
 
-    fn is_overfull(&self) -> bool {
-        self.sessions.len() > MAX_SESSIONS || (self.pages.is_empty() && self.reply_bytes > MAX_REPLY_BYTES)
-    }
-
-    /// Drops what is settled, and then the oldest sessions and replies until the rest fits.
+    /// Drops what is settled, and then the oldest sessions if there are too many.
     fn tidy(&mut self) -> Shed {
         for Session { floor, replies, .. } in &mut self.sessions {
             let mut sorted: Vec<_> = replies.drain(..).rev().filter(|(number, _)| number >= floor).collect();
@@ -468,23 +483,27 @@ impl Sessions {
             sorted.dedup_by_key(|(number, _)| *number);
             *replies = sorted.into();
         }
-        let bytes = |session: &Session| session.replies.iter().map(|(_, reply)| cost(reply)).sum::<usize>();
-        self.reply_bytes = self.sessions.iter().map(bytes).sum();
+        self.reply_bytes = self.sessions.iter().map(Session::reply_bytes).sum();
         let mut shed = Shed::new();
-        while self.sessions.len() > MAX_SESSIONS
-            && let Some(oldest) = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest)
-        {
-            let session = self.sessions.swap_remove(oldest);
-            self.floor = self.floor.max(session.highest.saturating_add(1)).max(session.floor);
-            self.reply_bytes -= bytes(&session);
-            let paged = self.pages.extract_if(.., |page| page.session == session.id).map(|page| page.numbers);
-            let numbers = session.replies.iter().map(|&(number, _)| (number, number)).chain(paged);
-            shed.extend(numbers.map(|numbers| (session.id, numbers)));
+        while self.sessions.len() > MAX_SESSIONS {
+            self.shed_oldest_session(&mut shed);
         }
-        let is_overfull = self.is_overfull();
-        while is_overfull
-            && let Some(oldest) =
-                self.sessions.iter_mut().filter(|it| !it.replies.is_empty()).min_by_key(|it| it.replies[0].0)
+        shed
+    }
+
+    fn shed_oldest_session(&mut self, shed: &mut Shed) {
+        let oldest = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest);
+        let session = self.sessions.swap_remove(oldest.expect("an overfull range has a session"));
+        self.floor = self.floor.max(session.highest.saturating_add(1)).max(session.floor);
+        self.reply_bytes -= session.reply_bytes();
+        let paged = self.pages.extract_if(.., |page| page.session == session.id).map(|page| page.numbers);
+        let numbers = session.replies.iter().map(|&(number, _)| (number, number)).chain(paged);
+        shed.extend(numbers.map(|numbers| (session.id, numbers)));
+    }
+
+    fn shed_oldest_replies(&mut self, shed: &mut Shed) {
+        while let Some(oldest) =
+            self.sessions.iter_mut().filter(|it| !it.replies.is_empty()).min_by_key(|it| it.replies[0].0)
             && let Some((number, reply)) = oldest.replies.pop_front_if(|(_, reply)| {
                 self.reply_bytes > MAX_REPLY_BYTES.min(REPLY_BYTES_AFTER_SHEDDING + cost(reply))
             })
@@ -495,6 +514,5 @@ impl Sessions {
             self.reply_bytes -= cost(&reply);
             shed.push((oldest.id, (number, number)));
         }
-        shed
     }
 }

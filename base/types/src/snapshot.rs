@@ -18,8 +18,30 @@ pub const USUAL_LIFE_MS: Millis = 3_600_000;
 pub const MAX_LIFE_MS: Millis = 24 * USUAL_LIFE_MS;
 /// A snapshot that a range has opened lasts this long, unless its driver lives to keep it.
 pub const UNKEPT_LIFE_MS: Millis = 20_000;
-/// A driver has to ask every range. It gets a millisecond more for so many, and nodes wait for it as much longer.
-pub const RANGES_PER_MS: usize = 12;
+
+/// How much longer than usual a driver may take, and nodes wait for it. It has to ask every range. In a large cluster it also
+/// needs time for slow nodes to rest between two attempts.
+pub fn extra_ms(ranges: usize, members: u64) -> Millis {
+    ranges as Millis / 12 + (slow_pause_factor(members) - 1) * 2_000
+}
+
+/// How many times longer than usual a pause may last. It must outlast the round trip to the slowest node, and among hundreds
+/// of busy nodes some are always late.
+pub fn pause_factor(members: u64) -> u64 {
+    (1 + members / 128).min(4)
+}
+
+/// Whether a cluster is of a size at which some nodes are always slow, and still lead ranges.
+pub fn is_large(members: u64) -> bool {
+    pause_factor(members) > 1
+}
+
+/// As [`pause_factor`], for the pauses that must outlast a node on probation: that node's own, and the pause of commits across tags.
+/// Such a node hands over what it can, but a large cluster has ranges in which no voter is better.
+pub fn slow_pause_factor(members: u64) -> u64 {
+    5 * pause_factor(members) - 4
+}
+
 /// A backup's snapshot lasts this long after the backup last renewed it, which is the time in which it can be resumed.
 pub const LEASE_MS: Millis = USUAL_LIFE_MS;
 /// A backup that has not renewed its lease for this long has stopped.

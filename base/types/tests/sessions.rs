@@ -2,7 +2,7 @@
 
 use countersign_types::command::{Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
-use countersign_types::sessions::{Page, Recall, Sessions, Ticket};
+use countersign_types::sessions::{Page, Recall, Sessions, Shed, Shedding, Ticket};
 use countersign_types::{Bytes, Span, codec};
 
 const MAX_SESSIONS: u64 = 256;
@@ -22,6 +22,11 @@ impl Rows for Pages {
 
 fn recall(sessions: &Sessions, ticket: Ticket) -> Recall {
     sessions.recall(ticket, &mut Pages::default()).unwrap()
+}
+
+/// Records a reply as a copy does.
+fn remember(sessions: &mut Sessions, ticket: Ticket, reply: Reply, pages: &mut Pages) -> Shed {
+    [sessions.record(ticket, reply), sessions.fit(Shedding::OldestReplies, pages).unwrap()].concat()
 }
 
 fn ticket(session: u64, number: u64, floor: u64) -> Ticket {
@@ -89,7 +94,8 @@ fn a_merged_range_takes_no_write_of_either_half_for_new() {
 fn replies_with_many_empty_values_stay_within_one_message() {
     let mut sessions = Sessions::default();
     for number in 0..100 {
-        sessions.record(ticket(1, number, 0), Reply::Each(vec![Value::List(vec![None; 100_000])]));
+        let reply = Reply::Each(vec![Value::List(vec![None; 100_000])]);
+        remember(&mut sessions, ticket(1, number, 0), reply, &mut Pages::default());
         let memory_bytes = countersign_types::wire::policy::MessageKind::Piece.max_memory_bytes();
         assert!(codec::decode_within::<Sessions>(&codec::encode(&sessions), memory_bytes).is_ok());
     }
@@ -103,9 +109,8 @@ fn paging_changes_no_answer_even_where_replies_are_dropped_for_their_size() {
         // Numbers come out of order, and floors stand still for a while.
         let write = ticket(step % 3, 100 + (step ^ 6), step - step % 50);
         let reply = Reply::One(Value::Bytes(vec![step as u8; (step as usize * 7919) % (300 << 10)].into()));
-        plain.record(write, reply.clone());
-        paged.record(write, reply);
-        paged.fit(&mut pages).unwrap();
+        remember(&mut plain, write, reply.clone(), &mut pages);
+        remember(&mut paged, write, reply, &mut pages);
         if step % 7 == 0 {
             paged.page_out(|page| {
                 pages.0.push(Bytes::copy_from_slice(page));
@@ -165,6 +170,8 @@ fn replies_that_an_earlier_release_stored_out_of_order_are_recalled() {
 #[test]
 fn the_floor_of_unlisted_sessions_lies_above_every_reply_that_was_dropped() {
     let (mut sessions, large) = (Sessions::default(), Reply::One(Value::Bytes(vec![0; 1 << 20].into())));
-    let shed = (0..20).flat_map(|number| sessions.record(ticket(1, number, 0), large.clone()));
+    let shed = (0..20).flat_map(|number| {
+        remember(&mut sessions, ticket(1, number, 0), large.clone(), &mut Pages::default())
+    });
     assert_eq!(shed.map(|(_, (_, last))| last + 1).max(), Some(sessions.floor()));
 }

@@ -42,7 +42,7 @@ pub struct Refused {
     pub guilty: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Died(ProcessId),
     Revived(ProcessId),
@@ -52,6 +52,9 @@ pub enum Event {
     Finished {
         range: RangeId,
         ending: Ending,
+        /// A voter that failed meanwhile may have gone in place of the one that the order names.
+        removed: Option<ProcessId>,
+        added: Option<ProcessId>,
     },
     /// The range's voters gave up on this node, which leaves the range's window for a time.
     Stalled {

@@ -2,10 +2,9 @@
 //!
 //! Usage: `full_size [RECORDS_PER_BEAT [SHARES]]`
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use countersign_chain::{Lineage, Start};
+use countersign_chain::Start;
 use countersign_feeder::{Event, Feeder};
 use countersign_memory::MemoryDisk;
 use countersign_router::Router;
@@ -86,9 +85,8 @@ fn main() {
     let mut genesis = testbed::genesis(450, 15, RANGES as usize);
     let id = ProcessId(genesis.charter.members.len() as u16);
     genesis.charter.members.push(testbed::member("feeder".into(), Role::Reader, String::new()));
-    let (keys, charter) = (Testbed::from_genesis(&genesis), Arc::new(genesis.charter.clone()));
-    let (lineage, mut now) = (Lineage::new(&genesis).into(), Now::default());
-    let start = Start { identity: keys.identity(id), genesis: genesis.into(), charter, lineage, seed: 0 };
+    let (keys, mut now) = (Testbed::from_genesis(&genesis), Now::default());
+    let start = Start::at_genesis(keys.identity(id), &genesis.into(), 0);
     let router = Router::open(start, Box::new(MemoryDisk::default().files()), now).expect("it is new");
     let mut feeder = Feeder::new(router, Share { index: 0, count: argument(2, 3) }, None, 1_000);
     let (nodes, mut spent, mut bytes) =

@@ -3,6 +3,7 @@
 use countersign_raft::Index;
 use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::sessions::Sessions;
+use countersign_types::wire::replica::Summary;
 use countersign_types::{Bytes, RangeId, codec};
 
 use crate::node::Node;
@@ -10,6 +11,10 @@ use crate::storage::record::{SavedCopy, copy_key};
 use crate::work::scheduler::Duty;
 
 impl Node {
+    pub fn summary(&self, range: RangeId) -> Option<&Summary> {
+        Some(&self.executor.replicas.state(range)?.summary)
+    }
+
     /// `rows` are those of the node's store.
     pub fn sessions(&self, range: RangeId, rows: &mut dyn Rows) -> Option<Sessions> {
         self.executor.replicas.state(range)?.summary.sessions.whole(rows).ok()

@@ -36,6 +36,27 @@ pub fn is_oversized(entry: &Payload, rules: RulesVersion) -> bool {
     }
 }
 
+/// What an entry holds until it is applied, and the work of taking it. `bytes` is the size of its encoding.
+#[inline(always)]
+pub fn weight_and_work(entry: &Payload, bytes: usize) -> (usize, usize) {
+    let (rows, bytes, signatures) = match entry {
+        Payload::Work(Work { claim, job, .. }) => {
+            let signatures = if matches!(job, Job::ExpireBy(_) | Job::EndIds(_)) { 2 } else { 0 };
+            (claim.rows as usize, bytes.max(claim.bytes as usize), signatures)
+        }
+        Payload::Other(action) => match &**action {
+            Action::Write(written) => (written.effects.len(), bytes, 0),
+            Action::Change(it) => (0, bytes, it.consents.len() + it.warrant.certificate.signatures.len()),
+            Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => (0, bytes, it.signatures.len()),
+            Action::Tick(_) | Action::Leap(_) => (0, bytes, 2),
+            _ => (0, bytes, 0),
+        },
+    };
+    let is_purge = matches!(entry, Payload::Work(Work { job: Job::Purge(_), .. }));
+    let weight = memory::entry_weight(bytes, rows) + usize::from(is_purge) * PENDING_PURGE_BYTES;
+    (weight, 1 + rows / 2 + bytes / NOTE_BYTES_PER_WORK + signatures * SIGNATURE_WORK)
+}
+
 /// The entries that a copy has taken and not applied: each run of them, with its sender, last index and weight.
 #[derive(Default)]
 pub struct Hoard {
@@ -128,28 +149,12 @@ pub struct Burden {
 impl Burden {
     /// `bytes` is the size of its encoding.
     pub fn admits(&mut self, entry: &Payload, bytes: usize) -> bool {
-        let (rows, bytes, signatures) = match entry {
-            Payload::Work(Work { claim, job, .. }) => {
-                let signatures = if matches!(job, Job::ExpireBy(_) | Job::EndIds(_)) { 2 } else { 0 };
-                (claim.rows as usize, bytes.max(claim.bytes as usize), signatures)
-            }
-            Payload::Other(action) => match &**action {
-                Action::Write(written) => (written.effects.len(), bytes, 0),
-                Action::Change(it) => (0, bytes, it.consents.len() + it.warrant.certificate.signatures.len()),
-                Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => {
-                    (0, bytes, it.signatures.len())
-                }
-                Action::Tick(_) | Action::Leap(_) => (0, bytes, 2),
-                _ => (0, bytes, 0),
-            },
-        };
-        let is_purge = matches!(entry, Payload::Work(Work { job: Job::Purge(_), .. }));
-        let weight = memory::entry_weight(bytes, rows) + usize::from(is_purge) * PENDING_PURGE_BYTES;
+        let (weight, work) = weight_and_work(entry, bytes);
         let fits = self.room.fits(self.held + self.weight, weight);
         let overdraft = self.overdraft + if fits { 0 } else { weight };
         let has_room =
             self.work < NOTES_WORK && (overdraft <= LEAST_RANGE_BYTES || self.weight < self.credit);
-        self.work += 1 + rows / 2 + bytes / NOTE_BYTES_PER_WORK + signatures * SIGNATURE_WORK;
+        self.work += work;
         if has_room {
             (self.weight, self.overdraft) = (self.weight + weight, overdraft);
         } else {

@@ -11,7 +11,7 @@ use std::cell::Cell;
 use countersign_types::Millis;
 use countersign_types::moment::{Digest, MAX_PATH, Proof, Tree};
 use countersign_types::snapshot::{
-    CutReply, CutRequest, MAX_OPEN, RANGES_PER_MS, SnapshotId, UNKEPT_LIFE_MS,
+    CutReply, CutRequest, MAX_OPEN, SnapshotId, UNKEPT_LIFE_MS, extra_ms, pause_factor, slow_pause_factor,
 };
 
 use crate::limits::{LOGGED_READS_PER_PAUSE, MAX_HOLD_MS, MAX_PAUSE_MS, REST_PER_PAUSE};
@@ -21,6 +21,8 @@ struct Cut {
     /// Over the copies' last changes at the hold.
     tree: Tree,
     since_ms: Millis,
+    /// How long it waits for its resume.
+    hold_ms: Millis,
     /// How much longer than usual its driver may take to ask every range.
     extra_ms: Millis,
     resumed: Option<Resumed>,
@@ -35,7 +37,7 @@ struct Resumed {
 
 impl Cut {
     fn is_alive(&self, now_ms: Millis) -> bool {
-        let life_ms = if self.resumed.is_some() { UNKEPT_LIFE_MS + self.extra_ms } else { MAX_HOLD_MS };
+        let life_ms = if self.resumed.is_some() { UNKEPT_LIFE_MS + self.extra_ms } else { self.hold_ms };
         now_ms < self.since_ms + life_ms
     }
 }
@@ -50,8 +52,11 @@ pub struct Cuts {
     pause: Pause,
     /// The reads that have come to be logged since the latest hold.
     reads: Cell<u32>,
-    /// How many ranges the cluster has.
+    /// How many ranges and members the cluster has.
     pub ranges: usize,
+    pub members: u64,
+    /// Drivers have such a node hold before the others, so it pauses for longer.
+    pub is_on_probation: bool,
 }
 
 /// A short pause that a driver has asked for, and the longer rest that follows it.
@@ -72,9 +77,9 @@ impl Pause {
         if self.is_on(now_ms) { 0 } else { rested_ms.saturating_sub(now_ms) }
     }
 
-    pub fn begin(&mut self, now_ms: Millis) {
+    pub fn begin(&mut self, factor: u64, now_ms: Millis) {
         if !self.is_on(now_ms) {
-            (self.since_ms, self.until_ms) = (now_ms, now_ms + MAX_PAUSE_MS);
+            (self.since_ms, self.until_ms) = (now_ms, now_ms + MAX_PAUSE_MS * factor);
         }
     }
 
@@ -86,6 +91,11 @@ impl Pause {
 impl Cuts {
     pub fn is_pausing(&self, now_ms: Millis) -> bool {
         self.pause.is_on(now_ms)
+    }
+
+    /// When the latest pause began.
+    pub fn paused_ms(&self) -> Millis {
+        self.pause.since_ms
     }
 
     /// Counts a read that would be logged, and returns whether it should wait for the end of the pause instead.
@@ -176,14 +186,17 @@ impl Cuts {
         if self.pause.rest_ms(now_ms) > 0 {
             return CutReply::TooSoon;
         }
-        self.pause.begin(now_ms);
+        let factor =
+            if self.is_on_probation { slow_pause_factor(self.members) } else { pause_factor(self.members) };
+        self.pause.begin(factor, now_ms);
         // Those that drivers have left behind give way.
         self.cuts.drain(..self.cuts.len().saturating_sub(MAX_OPEN - 1));
         self.reads.set(0);
         let tree = last_changes();
         let root = tree.root();
-        let extra_ms = (self.ranges / RANGES_PER_MS) as Millis;
-        self.cuts.push(Cut { id, tree, since_ms: now_ms, extra_ms, resumed: None });
+        let (hold_ms, extra_ms) =
+            (MAX_HOLD_MS.max(MAX_PAUSE_MS * factor), extra_ms(self.ranges, self.members));
+        self.cuts.push(Cut { id, tree, since_ms: now_ms, hold_ms, extra_ms, resumed: None });
         CutReply::Held { root }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use countersign_chain::ChainClient;
 use countersign_raft::{Environment, Timer, Trust};
+use countersign_rules::Map;
 use countersign_types::disk::{Lsn, Queue, Store};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::seal::{Key, Keys};
@@ -233,12 +234,16 @@ impl Env {
         self.limits().dead_after_ms.max(LEAST_PATIENCE_MS)
     }
 
+    /// The certified map, to look up this node's copy in. There is none if the map has given the id to another range.
+    pub fn map_for(&self, range: RangeId) -> Option<&Map> {
+        let start = self.local.partners.first_keys.get(&range);
+        Some(self.chain.map()).filter(|map| start.is_none_or(|start| !map.is_namesake(range, start)))
+    }
+
     /// Whether the certified map gives the range this seat, as a voter or as an open move's destination.
     pub fn map_seats(&self, range: RangeId, seat: Seat) -> bool {
         let is_arriving = |task: &Task| matches!(task, Task::Move { add, .. } if *add == Some(seat));
-        let map = self.chain.map();
-        (map.order(range).is_some_and(|order| is_arriving(&order.task))
-            && !self.local.partners.is_namesake(range, map))
+        self.map_for(range).and_then(|map| map.order(range)).is_some_and(|order| is_arriving(&order.task))
             || self.recorded_voters(range).is_some_and(|(_, voters)| voters.contains(&seat))
     }
 }
@@ -289,19 +294,22 @@ impl Environment for Env {
     }
 
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)> {
-        let map = self.chain.map();
-        let version = map.version(range).filter(|_| !self.local.partners.is_namesake(range, map))?;
-        Some((version, map.voters(range)))
+        let map = self.map_for(range)?;
+        Some((map.version(range)?, map.voters(range)))
     }
 
     fn is_seated(&self, range: RangeId, seat: Seat) -> bool {
         self.map_seats(range, seat)
     }
 
+    fn slowness_ms(&self, node: ProcessId) -> Millis {
+        self.peers.slowness_ms(node, self.now())
+    }
+
     fn timeout(&self, timer: Timer) -> Millis {
         let usual_ms = timer.usual_ms();
         match timer {
-            Timer::Late => self.peers.short_patience(usual_ms),
+            Timer::Late => self.peers.short_patience(usual_ms) - self.peers.haste_ms(),
             Timer::Resend | Timer::Unanswered | Timer::Odds => self.peers.patience(usual_ms),
             Timer::Question => self.peers.patience(usual_ms * self.peers.thinning()),
             // With hundreds of partners a notice has its packets to itself, and would double those of a write.

@@ -213,7 +213,7 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, mut not
     };
     let env = &mut executor.env;
     if (can_bind(&note.body) && !is_admitted(env, copy, node))
-        || (env.local.partners.is_namesake(range, env.chain.map()) && !is_member(copy, sender))
+        || (!is_member(copy, sender) && env.map_for(range).is_none())
     {
         return;
     }

@@ -5,12 +5,12 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `transactions`, `feed`, `inbox`, `inquiries`, `forgotten`, `strays`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness` |
+//! | Taking inputs to copies | `serve`, `plain_reads`, `transactions`, `feed`, `inbox`, `inquiries`, `strays`, `placement`, `rebuild`, `merged`, `statements`, `outlines`, `upkeep`, `fitness`, `restart` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
-//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust`, `acts` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `beats`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `beats`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `presence`, `limits` |
 //!
 //! `docs/internals/tour.md` follows a write, a read and a move through them.
 

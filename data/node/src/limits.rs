@@ -379,9 +379,9 @@ pub const KEEP_MISSED_MS: Millis = 250;
 pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
 /// A copy whose log contradicts a debt for this long asks for operators. By then a new term has had time to mend that.
 pub const OWING_MS: Millis = 5000;
-/// A preview keeps a link for each this many bytes of entries, all of which its copy must hold before it applies any.
-pub const PREVIEW_LINK_BYTES: usize = 16 << 10;
-/// So many take 6 MiB, and cover 2 GiB of entries. A liar could send more without end.
+/// A preview keeps a link whenever its entries weigh this much, since its copy must hold them all before it applies any.
+pub const PREVIEW_LINK_BYTES: usize = 256 << 10;
+/// So many take 6 MiB, and cover over 2 GiB of usual entries. A liar could send more without end.
 pub const MAX_PREVIEW_LINKS: usize = 128 << 10;
 
 // Walks through a range
@@ -392,11 +392,13 @@ pub const WALK_BYTES: usize = 256 << 10;
 pub const ITEM_OVERHEAD_BYTES: usize = 16;
 /// A tombstone is only read, so it counts for this part of its bytes.
 pub const TOMBSTONE_DISCOUNT: usize = 16;
-/// With the tick that ends it, a snapshot's pause of writes is within a quarter of a second.
+/// With the tick that ends it, a snapshot's pause of writes is within a quarter of a second. A large cluster's may be longer.
 pub const MAX_PAUSE_MS: Millis = 250 - countersign_types::machine::TICK_MS;
 /// Reads go through the log from a snapshot's hold, so a node waits no longer for the resume. A driver that waits out a
 /// silent node takes a fifth of this.
 pub const MAX_HOLD_MS: Millis = 2_000;
+/// A write that is older than this at its leader's hold has passed at any follower that is fit to lead.
+pub const JUST_WRITTEN_MS: Millis = 1_000;
 /// A logged read costs as much as a write. A busy node that logged all its reads in a pause would be late for the resume.
 pub const LOGGED_READS_PER_PAUSE: u32 = 64;
 /// After a pause, a node begins no other for this many times as long. So writes run for four fifths of the time.
@@ -405,8 +407,10 @@ pub const REST_PER_PAUSE: Millis = 4;
 pub const PAST_SPACING_MS: Millis = 2_000;
 /// Snapshots are dropped once a disk's free space is less than this part of what it stores.
 pub const SNAPSHOT_FREE_SHARE: u64 = 16;
-/// An id is read about this often in its life, and so outlives its time by about this part of it.
+/// A range's ids are looked at this often in their life, so an id outlives its time by about this part of it.
 pub const EXPIRY_PASSES_PER_LIFE: Millis = 16;
+/// So many passes in a row may end at a cut-off. A restored id may wait as many for its date, and is kept that much longer.
+pub const SHORT_EXPIRY_PASSES: u8 = 3;
 pub const LEAST_EXPIRY_SPACING_MS: Millis = 1000;
 
 // Scrubbing

@@ -28,10 +28,9 @@ pub fn is_awaited(executor: &Executor, range: RangeId) -> bool {
 
 /// The range that has this copy's first key now, if the copy has yet to learn what became of its entries.
 fn heir(Executor { env, replicas, .. }: &Executor, range: RangeId) -> Option<RangeId> {
-    let (copy, map) = (replicas.state(range)?, env.chain.map());
-    let is_merged = map.is_merged(range) && !env.local.partners.is_namesake(range, map);
+    let (copy, map) = (replicas.state(range)?, env.map_for(range)?);
     // A retired node could ask no one.
-    (is_merged && copy.owns_keys() && !copy.shape().is_frozen && env.role(env.me).is_some())
+    (map.is_merged(range) && copy.owns_keys() && !copy.shape().is_frozen && env.role(env.me).is_some())
         .then(|| map.route(Route::At(&copy.shape().span.start)))
 }
 
@@ -106,8 +105,9 @@ pub fn make_way(executor: &mut Executor, source: countersign_types::ProcessId, s
     });
     let absorbed = unrecorded.and_then(|change| change.warrant.order.partner()).map(|upper| upper.range);
     let overlapping = executor.replicas.overlapping(&summary.shape.span).map(State::range);
-    let overlapping = overlapping.filter(|&other| !env.local.partners.is_namesake(other, env.chain.map()));
-    let merged = overlapping.filter(|&other| env.chain.map().is_merged(other) || Some(other) == absorbed);
+    let merged = overlapping.filter(|&other| {
+        env.map_for(other).is_some_and(|map| map.is_merged(other) || Some(other) == absorbed)
+    });
     merged
         .collect::<Vec<_>>()
         .into_iter()

@@ -12,6 +12,7 @@ use countersign_raft::Environment;
 use countersign_types::block::Head;
 use countersign_types::disk::DiskError;
 use countersign_types::report::{Kind, Report};
+use countersign_types::snapshot::{CutRequest, is_large};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::ReplicaMessage;
@@ -97,6 +98,13 @@ impl Machine for Node {
                 }
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::CutRequest(id, request))) => {
+                // The driver then has it hold first. A backup's has sent nothing else from which it could know.
+                if request == CutRequest::Prepare
+                    && env.local.isolation.on_probation
+                    && is_large(env.chain.map().serving_members())
+                {
+                    self.heartbeats.pong(from, (0, None), env, &mut services.outgoing.out);
+                }
                 upkeep::cut(&mut self.executor, &mut self.server.drain, from, id, request)
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Inquiry { id, inquiry })) => {

@@ -7,7 +7,6 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use countersign_rules::Map;
 use countersign_types::clock::RangeClock;
 use countersign_types::order::Order;
 use countersign_types::wire::replica::Summary;
@@ -38,11 +37,6 @@ pub struct Partners {
 }
 
 impl Partners {
-    /// Whether the copy of this id here is of another range than the map's.
-    pub fn is_namesake(&self, range: RangeId, map: &Map) -> bool {
-        self.first_keys.get(&range).is_some_and(|start| map.is_namesake(range, start))
-    }
-
     pub fn set(&self, range: RangeId, stand: Option<(Order, Stand)>) {
         match stand {
             Some(stand) => self.stands.borrow_mut().insert(range, stand),

@@ -41,8 +41,8 @@ pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
         if executor.rebuilding.contains(&range) {
             continue;
         }
-        let is_its_own = !executor.env.local.partners.is_namesake(range, executor.env.chain.map());
-        if is_its_own && executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {
+        let is_replaced = executor.env.map_for(range).is_some_and(|map| map.is_replaced(range));
+        if is_replaced && !merged::is_awaited(executor, range) {
             if merged::ask_heir(executor, range) {
                 continue;
             }
@@ -61,9 +61,7 @@ fn set_namesake_apart(executor: &mut Executor, range: RangeId) {
     if replicas.gone.get(&range).is_some_and(|it| env.chain.map().is_namesake(range, &it.shape.span.start)) {
         dropped.extend(replicas.gone.remove(&range).map(|_| range));
     }
-    if env.local.partners.is_namesake(range, env.chain.map())
-        && replicas.state(range).is_some_and(|copy| !copy.owns_keys())
-    {
+    if env.map_for(range).is_none() && replicas.state(range).is_some_and(|copy| !copy.owns_keys()) {
         drop_copy(executor, range);
     }
 }

@@ -122,7 +122,9 @@ impl<'a> PlainReads<'a> {
         let Executor { env, replicas, services, actions, .. } = executor;
         replicas.prefetch(self.reads.iter().map(|read| read.request.range));
         let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
-        services.store.lend(&self.keys, &mut at_hand);
+        if env.budgets.allows(Class::Plain) {
+            services.store.lend(&self.keys, &mut at_hand);
+        }
         let mut unfetched = 0;
         let mut answer = |PlainRead { request, since, keys: at, .. }: &PlainRead| {
             let end = self.keys.len().min(at.end + VALUES_AHEAD);
@@ -159,8 +161,11 @@ impl<'a> PlainReads<'a> {
             env.budgets.charge(Class::Plain, work);
             Some(())
         };
-        let others =
-            self.reads.drain(..).filter(|read| answer(read).is_none()).map(|read| read.encoding).collect();
+        let pass_on = |read: PlainRead<'a>| {
+            env.budgets.charge(Class::Plain, read.keys.len());
+            read.encoding
+        };
+        let others = self.reads.drain(..).filter(|read| answer(read).is_none()).map(pass_on).collect();
         self.keys.clear();
         self.parts.clear();
         others

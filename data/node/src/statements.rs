@@ -88,8 +88,7 @@ impl Teller {
             }
             attest_unable(replicas, env, &mut statements);
         }
-        for range in due.into_iter().filter(|&range| !env.local.partners.is_namesake(range, env.chain.map()))
-        {
+        for range in due.into_iter().filter(|&range| env.map_for(range).is_some()) {
             if let Some(statement) = replicas.get(range).and_then(|replica| replica.statement(env)) {
                 self.unheard.insert(range);
                 statements.push(statement);
@@ -146,8 +145,7 @@ fn can_leave_now(copy: &State, node: ProcessId, env: &Env) -> bool {
 
 fn witnesses<'a>(replicas: &'a Replicas, env: &'a Env) -> impl Iterator<Item = &'a State> {
     let copies = replicas.all().map(|replica| &replica.state);
-    copies
-        .filter(|copy| copy.raft.is_ready() && !env.local.partners.is_namesake(copy.range(), env.chain.map()))
+    copies.filter(|copy| copy.raft.is_ready() && env.map_for(copy.range()).is_some())
 }
 
 /// A voter that answers pings may still never give the consent that the removal of a healthy one needs.

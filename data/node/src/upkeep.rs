@@ -7,7 +7,7 @@ use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Pressure, Space};
 use countersign_types::order::Shape;
 use countersign_types::report::{Kind, Report};
-use countersign_types::snapshot::{CutRequest, SnapshotId};
+use countersign_types::snapshot::{CutRequest, SnapshotId, is_large};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Peer, RangeId, codec};
 
@@ -285,9 +285,21 @@ pub fn cut(executor: &mut Executor, drain: &mut Drain, driver: Peer, id: Snapsho
     let last_changes =
         || replicas.all_mut().filter_map(|replica| opening::mark(&mut replica.state, is_alone)).collect();
     env.local.cuts.ranges = env.chain.map().range_count();
+    env.local.cuts.members = env.chain.map().serving_members();
+    env.local.cuts.is_on_probation = env.local.isolation.on_probation;
+    let last_event = env.local.cuts.last_event();
     let reply = env.local.cuts.handle(id, request.clone(), last_changes, now_ms);
+    let opens_early = env.local.cuts.last_event() != last_event && is_large(env.local.cuts.members);
     if let Some(reply) = drain.handle(executor, (driver, id, &request), reply) {
         executor.services.outgoing.out.send(driver, ClientMessage::CutReply(id, reply));
+    }
+    if opens_early {
+        let Executor { env, replicas, .. } = executor;
+        for range in
+            Vec::from_iter(replicas.all().filter(|it| it.opens_early(env)).map(|it| it.state.range()))
+        {
+            executor.call(range, |replica, turn| replica.open_early(turn));
+        }
     }
     // The copies that hold writes back are waiting for a tick.
     if may_end_pause {

@@ -419,6 +419,11 @@ impl Accounts {
         locks.filter(binds).max().unwrap_or(0)
     }
 
+    /// Whether the entry that it would drop is still locked.
+    pub fn may_not_drop(&self, log: &Log) -> bool {
+        self.would_drop.is_some_and(|link| self.lock(log) >= link.at.index)
+    }
+
     pub fn claim_to(&self, account: &Account, commit: Index, log: &Log) -> Claim {
         let doubt =
             log.link_at(account.doubt).filter(|_| account.doubt > self.passed.at.index).map(|link| link.at);

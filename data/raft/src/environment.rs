@@ -59,6 +59,11 @@ pub trait Environment {
         timer.usual_ms()
     }
 
+    /// The round trip to a node whose answers are slow but still come, or else 0. It may be this copy's own.
+    fn slowness_ms(&self, _node: ProcessId) -> Millis {
+        0
+    }
+
     fn deadline(&self, timer: Timer) -> Millis {
         self.now() + self.timeout(timer)
     }

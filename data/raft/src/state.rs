@@ -1,5 +1,6 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
+use countersign_types::Millis;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{
     Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term, chain, opens_after,
@@ -141,6 +142,10 @@ impl<C: Change> State<C> {
 
     pub fn hears_majority(&self, env: &dyn Environment) -> bool {
         self.members.latest().is_quorum(|node| node == self.me.node || env.hears(node))
+    }
+
+    pub fn slowest_voter_ms(&self, env: &dyn Environment) -> Millis {
+        self.other_voters().map(|seat| env.slowness_ms(seat.node)).max().unwrap_or(0)
     }
 
     pub fn expects_majority(&self, env: &dyn Environment) -> bool {

@@ -96,6 +96,10 @@ impl Router {
                 pending.doubt(from);
                 self.search(now, number, from);
             }
+            // The latest attempt has that tag, so this says nothing of its fate.
+            Outcome::NeedsTag(node) if pending.trouble().unmapped.contains(&node) => {
+                self.handle_refusal(now, from, number, Outcome::Interrupted)
+            }
             Outcome::NeedsTag(node) => match self.add_tag(number, node) {
                 true => self.dispatch(now, number, hops),
                 false => self.handle_refusal(now, from, number, Outcome::Overloaded),

@@ -248,6 +248,10 @@ impl Router {
         self.links[node].down || self.links[node].on_probation
     }
 
+    pub fn is_on_probation(&self, node: ProcessId) -> bool {
+        self.links[node].on_probation
+    }
+
     /// Queues a request that is nowhere for `node`, or parks it if there is none.
     #[inline]
     pub(crate) fn place(&mut self, now: Now, number: u64, node: Option<ProcessId>) {

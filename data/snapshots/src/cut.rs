@@ -1,20 +1,24 @@
 //! Fixes a snapshot's moment, in three rounds with every node. Writes pause from the second to the third.
 //!
 //! A cluster that runs transactions across tags has one more after the first, in which those that have committed finish.
+//! A large cluster has its slow nodes hold in a round of their own, so that only their few ranges wait for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_router::Router;
 use countersign_types::moment::{Digest, Proof, Tree};
-use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
+use countersign_types::snapshot::{self, CutReply, CutRequest, SnapshotId, pause_factor, slow_pause_factor};
 use countersign_types::{Millis, ProcessId, Role};
 
-use crate::limits::{DRAIN_ROUND_MS, HOLD_ROUND_MS, NODES_SILENT_MS, PATIENT_FACTOR, RESEND_MS};
+use crate::limits::{
+    DRAIN_ROUND_MS, EARLY_ROUNDS_MS, HOLD_ROUND_MS, NODES_SILENT_MS, PATIENT_FACTOR, RESEND_MS,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     Prepare,
     Drain,
+    HoldSlow,
     Hold,
     Resume,
 }
@@ -40,7 +44,7 @@ pub struct Cut {
     awaited: BTreeMap<ProcessId, CutRequest>,
     /// Those that have replied, and what each will be asked in the next.
     replied: BTreeMap<ProcessId, CutRequest>,
-    /// When the drain began, and then the hold.
+    /// When the first round ended, and then when the hold began.
     held_ms: Millis,
     heard_ms: Millis,
     resend_ms: Millis,
@@ -49,6 +53,11 @@ pub struct Cut {
     /// How a node has ended the attempt.
     refused: Option<Ended>,
     has_transactions: bool,
+    members: u64,
+}
+
+pub fn is_large(router: &Router) -> bool {
+    snapshot::is_large(router.log().map().serving_members())
 }
 
 fn live_nodes(router: &Router) -> Vec<ProcessId> {
@@ -70,6 +79,7 @@ impl Cut {
             rested_ms: now_ms,
             refused: None,
             has_transactions: false,
+            members: router.log().map().serving_members(),
         }
     }
 
@@ -79,7 +89,8 @@ impl Cut {
             (Some(CutRequest::Prepare), CutReply::Prepared { rest_ms, has_transactions }) => {
                 self.has_transactions |= has_transactions;
                 // No one node can put snapshots off for good.
-                self.rested_ms = self.rested_ms.max(now_ms + rest_ms.min(1_000));
+                self.rested_ms =
+                    self.rested_ms.max(now_ms + rest_ms.min(1_000 * slow_pause_factor(self.members)));
                 CutRequest::Hold
             }
             (Some(CutRequest::Drain), CutReply::Drained) => CutRequest::Hold,
@@ -107,31 +118,43 @@ impl Cut {
         if self.refused.is_some() {
             return self.refused;
         }
-        let has_lasted = |round, limit_ms| self.round == round && now_ms >= self.held_ms + limit_ms;
-        let is_undrained = has_lasted(Round::Drain, DRAIN_ROUND_MS) && !self.awaited.is_empty();
+        let (factor, slow_factor) = (pause_factor(self.members), slow_pause_factor(self.members));
+        let has_lasted = |round, limit_ms: Millis| self.round == round && now_ms >= self.held_ms + limit_ms;
+        let are_slow_overdue = has_lasted(Round::HoldSlow, EARLY_ROUNDS_MS * slow_factor);
+        let is_undrained = has_lasted(Round::Drain, DRAIN_ROUND_MS * slow_factor) && !self.awaited.is_empty();
         // A node on probation is slow, and has most likely handed its ranges over.
         let can_spare = || self.awaited.keys().all(|&node| router.is_ailing(node));
-        let is_overdue = is_undrained || has_lasted(Round::Hold, HOLD_ROUND_MS);
+        let is_overdue = is_undrained || has_lasted(Round::Hold, HOLD_ROUND_MS * factor);
         let goes_without = is_overdue && !self.awaited.is_empty() && can_spare();
         if has_time && is_overdue && !goes_without {
+            let nodes = self.awaited.len();
+            tracing::info!(
+                nodes,
+                "nodes {} too late for a snapshot",
+                if is_undrained { "drained" } else { "held" }
+            );
             return Some(Ended::Lapsed);
         }
         let silent_ms = if has_time { NODES_SILENT_MS * PATIENT_FACTOR } else { NODES_SILENT_MS };
-        if is_undrained || goes_without || self.is_round_over(router, silent_ms, now_ms) {
+        if is_undrained || goes_without || are_slow_overdue || self.is_round_over(router, silent_ms, now_ms) {
+            // A node that is late may yet drain before its hold arrives.
+            if self.round == Round::Drain {
+                self.replied.extend(self.awaited.keys().map(|&node| (node, CutRequest::Hold)));
+            }
+            let has_slow = is_large(router) && self.replied.keys().any(|&node| router.is_on_probation(node));
             self.round = match self.round {
                 Round::Prepare if self.has_transactions => {
                     self.held_ms = now_ms;
                     self.replied.values_mut().for_each(|next| *next = CutRequest::Drain);
                     Round::Drain
                 }
-                Round::Prepare => {
+                Round::Prepare if has_slow => {
                     self.held_ms = now_ms;
-                    Round::Hold
+                    Round::HoldSlow
                 }
-                // A node that is late may yet drain before its hold arrives.
-                Round::Drain => {
+                Round::Drain if has_slow => Round::HoldSlow,
+                Round::Prepare | Round::Drain | Round::HoldSlow => {
                     self.held_ms = now_ms;
-                    self.replied.extend(self.awaited.keys().map(|&node| (node, CutRequest::Hold)));
                     Round::Hold
                 }
                 Round::Hold => {
@@ -144,8 +167,13 @@ impl Cut {
                     return Some(Ended::Resumed(self.snapshot));
                 }
             };
-            (self.awaited, self.heard_ms, self.resend_ms) =
-                (std::mem::take(&mut self.replied), now_ms, now_ms);
+            let is_asked = |node: &ProcessId, next: &mut CutRequest| match self.round {
+                Round::HoldSlow => router.is_on_probation(*node),
+                Round::Hold => *next == CutRequest::Hold,
+                _ => true,
+            };
+            self.awaited = self.replied.extract_if(.., is_asked).collect();
+            (self.heard_ms, self.resend_ms) = (now_ms, now_ms);
         }
         if now_ms >= self.resend_ms {
             self.resend_ms = now_ms + RESEND_MS;
@@ -175,8 +203,13 @@ impl Cut {
             let down: BTreeSet<_> = router.nodes_down().collect();
             self.awaited.keys().all(|node| down.contains(node))
         };
+        // These rounds have limits of their own.
+        let is_timed = matches!(self.round, Round::Drain | Round::HoldSlow);
+        let is_silent = !is_timed && now_ms >= self.heard_ms + silent_ms;
+        // Routers keep giving up a large cluster's slow nodes. Those are waited for while no other node pauses its writes.
+        let waits_for_down = is_large(router) && (is_timed || self.round == Round::Prepare);
         now_ms >= self.rested_ms
-            && (self.awaited.is_empty() || now_ms >= self.heard_ms + silent_ms || are_all_down())
+            && (self.awaited.is_empty() || is_silent || (!waits_for_down && are_all_down()))
     }
 }
 

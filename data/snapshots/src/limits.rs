@@ -34,6 +34,11 @@ pub const NODES_SILENT_MS: Millis = 400;
 /// It waits this many times as long in a command that has time to spare.
 pub const PATIENT_FACTOR: Millis = 4;
 /// A node pauses writes for 230 ms at most. A resume that is sent later than this is likely to come after that.
+/// Both grow by a large cluster's `pause_factor`.
 pub const HOLD_ROUND_MS: Millis = 150;
-/// The same for its pause of transactions, which must last until the hold has arrived.
+/// The same for its pause of transactions, which must last until the hold has arrived. It grows by `slow_pause_factor`.
 pub const DRAIN_ROUND_MS: Millis = 150;
+/// So does this, for the drain and the slow nodes' hold together, since the others get their holds only after both.
+pub const EARLY_ROUNDS_MS: Millis = 210;
+/// A large cluster drops so many lost attempts only after the command's answer. Each takes a place in the ranges' lists.
+pub const LOST_ATTEMPTS: usize = 3;

@@ -3,17 +3,19 @@
 use countersign_router::Router;
 use countersign_types::command::Reply;
 use countersign_types::snapshot::{
-    CutReply, Manage, Managed, Owner, Phase, RANGES_PER_MS, RangeStep, Refusal, SnapshotId, UNKEPT_LIFE_MS,
+    self, CutReply, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId, UNKEPT_LIFE_MS,
 };
 use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
 use crate::cut::{self, Cut, Ended};
+use crate::limits::LOST_ATTEMPTS;
 use crate::round::Round;
 use crate::sorting::Sorting;
 
 /// The time that a command gets beyond its router's patience, since it has to ask every range.
 pub fn extra_ms(router: &Router) -> Millis {
-    (router.log().map().range_count() / RANGES_PER_MS) as Millis
+    let map = router.log().map();
+    snapshot::extra_ms(map.range_count(), map.serving_members())
 }
 
 pub enum Next {
@@ -43,9 +45,13 @@ pub struct Operation {
     /// What nodes know the latest attempt by.
     attempt: SnapshotId,
     attempted_ms: Millis,
+    /// Nodes have been told to forget that attempt, though its round has not ended.
+    is_forgotten: bool,
     stage: Stage,
     /// Why the last attempt failed.
     refusal: Option<Refusal>,
+    /// Earlier attempts' snapshots that are still to be dropped.
+    lost: Vec<SnapshotId>,
     is_answered: bool,
 }
 
@@ -58,8 +64,10 @@ impl Operation {
             id,
             attempt: id,
             attempted_ms: since_ms,
+            is_forgotten: false,
             stage: Stage::Idle,
             refusal: None,
+            lost: Vec::new(),
             is_answered: false,
         }
     }
@@ -76,8 +84,7 @@ impl Operation {
         round.absorb(span, result)
     }
 
-    /// Has a round that is lost ask no more ranges, since until it ends, every range that lacks the snapshot logs its reads.
-    /// `withdraw` returns how many were still to be asked.
+    /// Has a round that is lost ask no more ranges. `withdraw` returns how many were still to be asked.
     pub fn cut_short(&mut self, withdraw: impl FnOnce() -> usize) {
         if let Stage::Ranges(round) = &mut self.stage
             && round.is_lost()
@@ -107,9 +114,15 @@ impl Operation {
         let has_time = taken_ms < extra_ms / 2;
         let is_last_attempt = taken_ms > router.patience_ms() / 2 + extra_ms * 3 / 4;
         let is_late = taken_ms >= router.patience_ms().saturating_add(extra_ms);
+        // A range that is down can keep a lost round open for seconds, and many others would log their reads meanwhile.
+        let is_lost = matches!(&self.stage, Stage::Ranges(round) if round.is_lost() && round.awaited > 0);
+        if !std::mem::replace(&mut self.is_forgotten, is_lost) && is_lost {
+            cut::forget(self.attempt, router);
+        }
         loop {
             match (&mut self.stage, self.manage) {
-                (Stage::Idle, _) if self.is_answered => return Next::End,
+                (Stage::Idle, _) if self.is_answered && self.lost.is_empty() => return Next::End,
+                (Stage::Idle, _) if self.is_answered => self.drop_lost(),
                 (Stage::Idle, Manage::List) => self.ask(Phase::List),
                 (Stage::Idle, Manage::Drop(_)) => self.ask(Phase::Drop),
                 (Stage::Idle, Manage::Create { owner, .. }) => {
@@ -155,7 +168,10 @@ impl Operation {
                     return round.repeat(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans]));
                 }
                 (Stage::Ranges(round), Manage::Create { .. })
-                    if round.phase == Phase::Drop && round.is_worth_repeating() && may_linger =>
+                    if round.phase == Phase::Drop
+                        && round.is_worth_repeating()
+                        && may_linger
+                        && self.lost.is_empty() =>
                 {
                     return match self.refusal.take_if(|_| !self.is_answered) {
                         Some(refusal) => self.answer(Managed::Refused(refusal)),
@@ -169,7 +185,21 @@ impl Operation {
                 }
                 (Stage::Failed, _) => match self.refusal.take_if(|_| is_last_attempt && !self.is_answered) {
                     Some(refusal) => return self.answer(Managed::Refused(refusal)),
-                    None => self.ask(Phase::Drop),
+                    // Asking every range to drop it would use up the time for another attempt.
+                    None if cut::is_large(router)
+                        && self.refusal == Some(Refusal::Interrupted)
+                        && self.lost.len() < LOST_ATTEMPTS =>
+                    {
+                        self.lost.push(self.id);
+                        self.stage = Stage::Idle;
+                    }
+                    None => {
+                        // Its own lost attempts may be what fills the ranges' lists.
+                        if self.refusal == Some(Refusal::TooMany) && !self.lost.is_empty() {
+                            self.refusal = Some(Refusal::Interrupted);
+                        }
+                        self.ask(Phase::Drop)
+                    }
                 },
             }
         }
@@ -177,6 +207,13 @@ impl Operation {
 
     fn ask(&mut self, phase: Phase) {
         self.stage = Stage::Sorting(phase, Sorting::default());
+    }
+
+    fn drop_lost(&mut self) {
+        if let Some(id) = self.lost.pop() {
+            self.id = id;
+            self.ask(Phase::Drop);
+        }
     }
 
     fn answer(&mut self, managed: Managed) -> Next {
@@ -193,12 +230,17 @@ impl Operation {
                 let has_lapsed = now_ms >= self.attempted_ms + UNKEPT_LIFE_MS + extra_ms(router);
                 self.refusal = round.shortfall().or(has_lapsed.then_some(Refusal::Interrupted));
                 if self.refusal.is_some() || self.is_answered {
+                    let (answered, lacking) = (round.spans.len(), round.spans.len() - round.holding);
+                    tracing::info!(snapshot = %self.id, answered, lacking, "ranges did not keep a snapshot");
                     self.stage = Stage::Failed;
                     return None;
                 }
                 Some(Managed::Created(self.id, if self.id.is_backups() { round.spans } else { Vec::new() }))
             }
-            (Manage::Create { .. }, _) => None,
+            (Manage::Create { .. }, _) => {
+                self.drop_lost();
+                None
+            }
             _ if let Some(refusal) = round.silence(None) => Some(Managed::Refused(refusal)),
             (Manage::List, _) => Some(Managed::Listed(round.listed())),
             (Manage::Drop(_), _) => Some(Managed::Dropped(round.holding > 0)),

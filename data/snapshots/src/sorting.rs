@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use countersign_router::Router;
 use countersign_types::{Bytes, Millis, ProcessId, Span};
 
+use crate::cut::is_large;
 use crate::limits::{SORT_EVERY_MS, SORTED_AT_ONCE};
 
 #[derive(Default)]
@@ -26,7 +27,12 @@ impl Sorting {
             let start = std::mem::take(&mut self.reached);
             self.groups.entry(leader).or_default().push(Span { start, end: end.clone() });
             let Some(end) = end else {
-                return Some(std::mem::take(&mut self.groups).into_values().collect());
+                let mut groups = Vec::from_iter(std::mem::take(&mut self.groups));
+                // These take longest, and are the likeliest to lack a snapshot or to lose their leader before it is open.
+                if is_large(router) {
+                    groups.sort_by_key(|(leader, _)| leader.is_some_and(|node| !router.is_ailing(node)));
+                }
+                return Some(groups.into_iter().map(|(_, spans)| spans).collect());
             };
             self.reached = end;
         }

@@ -20,7 +20,7 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
-use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_LOCKING_MS};
+use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_FIRST_LOCK_MS};
 use crate::plan::step;
 
 /// What a request is for.
@@ -152,10 +152,14 @@ impl Attempt {
     }
 
     pub fn is_slow(&self, now_ms: Millis) -> bool {
-        let Some(call) = self.call.as_ref().filter(|_| now_ms >= self.round_ms + SLOW_LOCKING_MS) else {
+        let Some(call) = self.call.as_ref().filter(|call| now_ms >= self.round_ms + call.slow_ms()) else {
             return false;
         };
-        // All in its line need the key that it waits for, and would only lose their chance to share the lock.
+        // Commands join a line for any key that its head had before it was divided, so some may not need the one that is stuck.
+        if now_ms >= self.round_ms + SLOW_FIRST_LOCK_MS {
+            return true;
+        }
+        // Those in its line need the key that it waits for, and would only lose their chance to share the lock.
         let is_for_all =
             |tag: &Bytes| self.line.is_some() && call.plan.contended.as_deref().map(keys::group) == Some(tag);
         !matches!((self.stage, &self.asked[..]), (Stage::Locking(_), [(tag, _)]) if self.locked.is_empty() && is_for_all(tag))

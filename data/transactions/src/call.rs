@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use smallvec::{SmallVec, smallvec};
 
 use crate::heat::Heat;
-use crate::limits::{CROWDED_TAGS, LAST_PARTS};
+use crate::limits::{LAST_PARTS, SLOW_LOCKING_MS, SLOW_MS_PER_TAG, SLOWEST_LOCKING_MS};
 use crate::plan::Plan;
 
 /// What is needed to answer one command.
@@ -86,6 +86,12 @@ impl Call {
         self.clients.iter().min_by_key(|it| it.deadline_ms).expect("it has a member")
     }
 
+    /// How long one of its rounds may take before it counts as slow.
+    pub fn slow_ms(&self) -> Millis {
+        let more_tags = self.plan.width().saturating_sub(1) as Millis;
+        (SLOW_LOCKING_MS + SLOW_MS_PER_TAG * more_tags).min(SLOWEST_LOCKING_MS)
+    }
+
     /// For each of its commands, whether that names one of these tags which not all of the others name too.
     pub fn needs_alone(&self, tags: &[Bytes]) -> Vec<bool> {
         let naming = |tag: &Bytes| {
@@ -104,13 +110,13 @@ impl Call {
         self.plan.contended.as_ref().map(|key| FixedState::default().hash_one((&self.plan.home, key)))
     }
 
-    /// If it locks keys of many tags for itself alone: how busy each key is, and its hash.
-    pub fn claims(&self, heat: &Heat) -> impl Iterator<Item = (u16, u64)> {
+    /// If it locks keys of so many tags for itself alone: the hash of each.
+    pub fn claims(&self, least_tags: usize) -> impl Iterator<Item = u64> {
         let is_own = |want: &&Want| (want.space, want.mode) == (Space::Data, Mode::Write);
         let locks = || self.plan.rounds.iter().flatten().map(|(_, lock)| lock.wants.iter());
-        let is_wide = locks().filter_map(|mut wants| wants.find(is_own)).count() >= CROWDED_TAGS;
+        let is_wide = locks().filter_map(|mut wants| wants.find(is_own)).count() >= least_tags;
         let keys = locks().filter(move |_| is_wide).flatten().filter(is_own);
-        keys.map(|want| (heat.count(want), FixedState::default().hash_one(&want.key)))
+        keys.map(|want| FixedState::default().hash_one(&want.key))
     }
 
     /// How many tags it adds to these, how many keys and ids it names, and what it counts for against the limit on bytes.

@@ -275,7 +275,7 @@ impl Driver {
         };
         // One that needs a range which is down would hold up the others.
         let line = call.line().filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
-        let first = if let Some(line) = line { self.lines.join(line, call, &self.heat) } else { Some(call) };
+        let first = if let Some(line) = line { self.lines.join(line, call) } else { Some(call) };
         self.due.extend(first.map(|call| (call, line)));
         self.begin(ranges, now);
     }

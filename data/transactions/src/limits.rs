@@ -15,6 +15,13 @@ pub const LAST_PARTS: Millis = 8;
 /// An attempt that has been in one round for this long gives up the head of its line, and sheds the commands that hold it up. If
 /// it waits for a range that is down, it lets go of its other locks.
 pub const SLOW_LOCKING_MS: Millis = 100;
+/// That time grows by so much for each tag beyond the first, up to the most. A wide attempt often waits for another as wide,
+/// and dividing it then would only throw its locks away.
+pub const SLOW_MS_PER_TAG: Millis = 4;
+pub const SLOWEST_LOCKING_MS: Millis = 500;
+/// The head of a line queues for its first lock behind those of all other routers, so that round is slow only after this long.
+/// A command can meet two such waits, and still has time to run.
+pub const SLOW_FIRST_LOCK_MS: Millis = 1_000;
 /// A pipeline's batch that has waited this long for a few of its locks is handed back, since most of its commands need none
 /// of those.
 pub const SLOW_BATCH_MS: Millis = 300;
@@ -49,8 +56,11 @@ pub const POINT_USED_MS: Millis = 15;
 pub const READ_TWICE_BYTES: usize = 16 << 10;
 /// After this many looks that a range could not answer, its keys are read tag by tag, and then wait their turn.
 pub const REFUSED_LOOKS: u32 = 2;
-/// A transaction with at least this many hot tags locks the hottest first, and by itself.
+/// A transaction with at least this many hot tags locks the hottest first, and by itself. One that locks so many tags of
+/// any kind is *wide*: others that want its keys wait in its line.
 pub const CROWDED_TAGS: usize = 3;
+/// A command that locks fewer tags than this holds none while it waits. It can stop no wide one, and so stays out of its line.
+pub const JOINING_TAGS: usize = 2;
 /// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;

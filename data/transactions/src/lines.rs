@@ -6,6 +6,8 @@
 //!
 //! Commands that each lock many keys, such as pipelines' batches, mostly share a few of them. If they ran side by side, each
 //! would get some of its locks and wait for the others'. So such a command joins the line whose head has any of its keys.
+//! Of several such lines it joins the one with the widest head. Otherwise a backlog would keep many lines alive, whose heads
+//! would stop each other again and again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,20 +15,20 @@ use countersign_types::Millis;
 
 use crate::call::Call;
 use crate::heat::Heat;
-use crate::limits::TOGETHER;
+use crate::limits::{CROWDED_TAGS, JOINING_TAGS, TOGETHER};
 
 /// It exists for as long as some attempt is at its head.
 #[derive(Default)]
 struct Line {
     calls: VecDeque<Box<Call>>,
-    /// Those of its head's [claims](Call::claims) that no other line had already.
+    /// Its head's [claims](Call::claims).
     claims: Vec<u64>,
 }
 
 #[derive(Default)]
 pub struct Lines {
     lines: BTreeMap<u64, Line>,
-    /// The line that has each claim.
+    /// The line that has each claim. A wider head takes it from a narrower one.
     claimed: BTreeMap<u64, u64>,
     pub waiting: usize,
     /// The callers' tags of those.
@@ -35,10 +37,11 @@ pub struct Lines {
 
 impl Lines {
     /// Returns the call if it is now at the head of its `own` line.
-    pub fn join(&mut self, own: u64, call: Box<Call>, heat: &Heat) -> Option<Box<Call>> {
-        let met = call.claims(heat).filter_map(|(count, claim)| Some((count, *self.claimed.get(&claim)?)));
-        let Some(line) = self.lines.get_mut(&met.max().map_or(own, |(_, line)| line)) else {
-            return Some(self.lead(own, call, heat));
+    pub fn join(&mut self, own: u64, call: Box<Call>) -> Option<Box<Call>> {
+        let met = call.claims(JOINING_TAGS).filter_map(|claim| self.claimed.get(&claim).copied());
+        let widest = met.max_by_key(|line| self.lines[line].claims.len());
+        let Some(line) = self.lines.get_mut(&widest.unwrap_or(own)) else {
+            return Some(self.lead(own, call));
         };
         self.callers.insert(call.clients[0].tag);
         line.calls.push_back(call);
@@ -49,7 +52,11 @@ impl Lines {
     /// The attempt at the head has left. Returns the call that takes its place.
     pub fn advance(&mut self, line: u64, heat: &Heat, now_ms: Millis) -> Option<Box<Call>> {
         let Line { calls, claims } = self.lines.get_mut(&line)?;
-        claims.drain(..).for_each(|claim| _ = self.claimed.remove(&claim));
+        for claim in claims.drain(..) {
+            if self.claimed.get(&claim) == Some(&line) {
+                self.claimed.remove(&claim);
+            }
+        }
         let Some(home) = calls.front().map(|it| it.plan.home.clone()) else {
             self.lines.remove(&line);
             return None;
@@ -71,13 +78,18 @@ impl Lines {
             1 => calls.pop_front()?,
             _ => Call::of(calls.drain(..count).flat_map(|it| it.into_members()).collect(), &home, heat),
         };
-        Some(self.lead(line, next, heat))
+        Some(self.lead(line, next))
     }
 
-    fn lead(&mut self, line: u64, call: Box<Call>, heat: &Heat) -> Box<Call> {
-        let claims = call.claims(heat).map(|(_, claim)| claim);
-        self.lines.entry(line).or_default().claims =
-            claims.filter(|&claim| *self.claimed.entry(claim).or_insert(line) == line).collect();
+    fn lead(&mut self, line: u64, call: Box<Call>) -> Box<Call> {
+        let claims = Vec::from_iter(call.claims(CROWDED_TAGS));
+        for &claim in &claims {
+            let owner = self.claimed.entry(claim).or_insert(line);
+            if *owner != line && self.lines[owner].claims.len() < claims.len() {
+                *owner = line;
+            }
+        }
+        self.lines.entry(line).or_default().claims = claims;
         call
     }
 }

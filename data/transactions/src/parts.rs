@@ -101,6 +101,12 @@ impl Division {
     }
 }
 
+/// Whether these encoded values say that their keys hold more than one command may read.
+pub fn reads_too_much(mut values: &[u8]) -> bool {
+    values.starts_with(&[FAULT])
+        && take_values(&mut values, 1).map(codec::decode) == Some(Ok(Value::Fault(Fault::ReadsTooMuch)))
+}
+
 /// The reply in which every operation has this fault.
 pub fn refusal(command: &Command, fault: Fault) -> EncodedReply {
     match command {

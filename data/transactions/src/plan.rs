@@ -66,9 +66,13 @@ impl Plan {
         Ok(plan)
     }
 
-    /// For operations that are known to be within the limits.
+    /// For operations that are known to be within the limits. They get another home if they name no key of this one,
+    /// which may be full or down.
     pub fn at(home: Bytes, ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
         let (wants, (name, watches, given)) = (locks::wants(&ops, &[]), Default::default());
+        let is_named = wants.iter().any(|want| *tag_of(want.space, &want.key) == *home);
+        let own = if is_named { None } else { heat.home(&wants) };
+        let home = own.map_or(home, |want| keys::group(&want.key).into());
         Self::divide(home, Decide { name, since, ops, watches, given, only_repeats: false }, wants, heat)
     }
 
@@ -138,6 +142,11 @@ impl Plan {
     /// The home, and all that it locks.
     pub fn tags(&self) -> impl Iterator<Item = &Bytes> {
         [&self.home].into_iter().chain(self.rounds.iter().flatten().map(|(tag, _)| tag))
+    }
+
+    /// How many tags it locks.
+    pub fn width(&self) -> usize {
+        self.rounds.iter().map(Vec::len).sum()
     }
 
     pub fn ops(&self) -> &[Op] {

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 
 use crate::call::{Client, send_apart};
 use crate::limits::{READ_TWICE_BYTES, REFUSED_LOOKS};
-use crate::parts::{Division, Values, refusal};
+use crate::parts::{Division, Values, reads_too_much, refusal};
 use crate::points::Points;
 
 /// The keys that the router's map puts in one range, or else those of one tag.
@@ -172,7 +172,11 @@ impl Reading {
             Ok(reply) => reply,
         };
         let part = &mut self.parts[at];
-        if let Some((values, point, has_changed)) = reply.glimpse() {
+        let glimpse = reply.glimpse();
+        if glimpse.as_ref().is_some_and(|it| reads_too_much(&reply[it.0.clone()])) && !part.has_one_tag() {
+            // That limit is for each tag, wherever the ranges' bounds lie. So these tags are read one by one.
+            (part.values, part.refusals) = (None, part.refusals + REFUSED_LOOKS);
+        } else if let Some((values, point, has_changed)) = glimpse {
             points.note(point, now_ms);
             // A liar's values may be from before the new point. So only the old one shows that they have lasted.
             (part.point, part.has_changed) =
@@ -236,7 +240,7 @@ impl Reading {
         Progress::Send(parts)
     }
 
-    /// A range could not read several tags at once. It may have split, or one of them may be locked.
+    /// A range could not read several tags at once. It may have split, one of them may be locked, or they hold too much.
     fn take_tags_apart(&mut self) {
         let (division, parts) = Division::new(&self.command, keys::group);
         (self.division, self.queuing) = (division, None);

@@ -177,3 +177,78 @@ fn wide_commands_that_share_any_key_with_one_under_way_wait_and_then_run_togethe
     assert_eq!(locked(rig.answer(NOW, Told::Granted(Vec::new()))), b"abdefgz");
     assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Decide(both), .. })] if both.ops.len() == 2));
 }
+
+#[test]
+fn a_command_that_meets_several_lines_joins_the_one_with_the_widest_head() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "b", "c", "z"]);
+    let first = std::mem::take(&mut rig.asked.0);
+    rig.set(&["a", "d", "e", "f", "g", "z"]);
+    rig.set(&["g", "h", "i", "z"]);
+    // The second command now leads its line, and wants a key that the third has claimed.
+    rig.asked.0 = first;
+    rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch));
+    rig.set(&["g", "h", "z"]);
+    assert_eq!(rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).len(), 5);
+    assert_eq!(rig.grant(), ["g", "h"]);
+}
+
+#[test]
+fn a_wide_attempt_whose_first_lock_is_stuck_lets_those_in_its_line_go_on_in_time() {
+    let mut rig = Rig::default();
+    (0..20).for_each(|_| rig.set(&["a", "b", "c", "z"]));
+    while !rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).is_empty() {}
+    rig.set(&["a", "b", "c", "z"]);
+    rig.set(&["a", "b", "z"]);
+    assert!(matches!(&std::mem::take(&mut rig.asked.0)[..], [(_, stuck)] if stuck.tag == "c"));
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 600, ..NOW });
+    assert!(rig.asked.0.is_empty());
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 1_100, ..NOW });
+    assert_eq!(rig.grant(), ["a", "b"]);
+}
+
+#[test]
+fn so_does_the_narrow_head_that_is_left_of_a_wide_one() {
+    let mut rig = Rig::default();
+    (0..2).for_each(|_| rig.set(&["c", "z"]));
+    rig.set(&["a", "b", "c", "z"]);
+    rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch));
+    // The last two run together and are divided. The one that locks only `c` stays at the head.
+    rig.set(&["a", "b", "z"]);
+    assert_eq!(rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).len(), 3);
+    assert_eq!(std::mem::take(&mut rig.asked.0).len(), 4);
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 1_100, ..NOW });
+    assert_eq!(rig.grant(), ["a", "b"]);
+}
+
+#[test]
+fn a_wide_attempt_keeps_the_head_of_its_line_for_longer_but_not_for_long() {
+    let (mut rig, keys) = (Rig::default(), Vec::from_iter((0..500).map(|at| format!("k{at:03}"))));
+    rig.set(&Vec::from_iter(keys.iter().map(String::as_str)));
+    rig.set(&["k000", "k001", "z"]);
+    assert_eq!(std::mem::take(&mut rig.asked.0).len(), 499);
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 400, ..NOW });
+    assert!(rig.asked.0.is_empty());
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 500, ..NOW });
+    assert_eq!(rig.grant(), ["k000", "k001"]);
+}
+
+#[test]
+fn a_command_that_has_run_with_others_does_not_get_the_refusal_of_their_home() {
+    let mut rig = Rig::default();
+    (0..2).for_each(|_| rig.set(&["a", "b", "c", "z"]));
+    rig.set(&["a", "b", "y"]);
+    while !rig.asked.0.is_empty() {
+        let (request, TagStep { tag, ask }) = rig.asked.0.remove(0);
+        let told = match ask {
+            _ if tag == "z" => Err(Failure::TagFull),
+            Ask::Lock(_) => Ok(Told::Granted(Vec::new())),
+            Ask::Decide(_) => Ok(Told::Decided { values: vec![Value::Ok], read: Some(Vec::new()) }),
+            _ => Ok(Told::Done),
+        };
+        rig.driver.absorb(&mut rig.asked, NOW, request, told.map(|it| Reply::Across(it.into()).into()));
+        rig.driver.advance(&mut rig.asked, NOW);
+    }
+    let failures = Vec::from_iter(std::iter::from_fn(|| rig.driver.poll_done()).map(|(_, it)| it.err()));
+    assert_eq!(failures, [Some(Failure::TagFull), Some(Failure::TagFull), None]);
+}

@@ -23,7 +23,6 @@ mod faults;
 mod file_system;
 mod files;
 mod folder;
-mod idle;
 mod limits;
 mod page;
 mod queue;

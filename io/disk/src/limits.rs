@@ -26,6 +26,9 @@ pub const BALLAST_MAX_BYTES: u64 = 512 << 20;
 /// How often a write that has met a full disk tries again, and free space is measured.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// A start opens its tables on one thread for so many, and on no more threads than keep a disk busy.
+pub const TABLES_PER_OPENER: usize = 32;
+pub const MOST_OPENERS: usize = 16;
 /// Damage seldom comes alone, and each discovery restarts the node. So when one table is suspect, this much
 /// of the others is verified too, which takes about a second.
 pub const VERIFY_BYTES_MAX: u64 = 1 << 30;
@@ -62,8 +65,8 @@ pub const SHARES: usize = 32;
 /// Filters take their room from both caches. Past the first share they are folded to half their size, and only at the
 /// second any further. Filters and indexes together leave the rows a little.
 pub const USUAL_SIEVES_SHARE: usize = 6;
-pub const MOST_SIEVES_SHARE: usize = 9;
-pub const MOST_TABLES_SHARE: usize = 13;
+pub const MOST_SIEVES_SHARE: usize = 10;
+pub const MOST_TABLES_SHARE: usize = 14;
 /// The filters of this many tables are read between two steps of a merge.
 pub const SIEVES_PER_STEP: usize = 64;
 /// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
@@ -137,15 +140,6 @@ pub const REST_EVERY_BYTES: u64 = 512 << 10;
 pub const REST_PER_WORK: u32 = 3;
 /// One slow sync must not be paid for several times over.
 pub const REST_MAX: Duration = Duration::from_millis(20);
-/// A thread of the [idle class](crate::idle) starves if it wants a core at two looks in a row, and has run for less than
-/// this between them. A thread that waits for its lock thus waits for three looks at most.
-pub const IDLE_WATCH_EVERY: Duration = Duration::from_millis(15);
-pub const IDLE_LEAST_RUN: Duration = Duration::from_micros(500);
-/// The class is then closed for a time, which doubles while threads go on starving.
-pub const IDLE_CLOSED_LEAST: Duration = Duration::from_millis(60);
-pub const IDLE_CLOSED_MOST: Duration = Duration::from_secs(4);
-/// Sorting a buffer of this size takes about a millisecond.
-pub const LONG_SORT_BYTES: u64 = 4 << 20;
 /// A table reaches the disk this much at a time, since one large sync would hold up the log's.
 pub const DISK_BYTES: usize = 512 << 10;
 /// A deleted table gives back this much at a time. After each step comes a pause as long as the step, up to a bound.

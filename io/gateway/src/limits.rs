@@ -47,6 +47,10 @@ pub(crate) const FAST_PATH_BYTES: usize = 1 << 10;
 /// A turn stays short even in a flood, or answers and pongs from nodes would wait behind it.
 pub(crate) const VISITS_PER_TURN: usize = 512;
 pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
+/// A thread turns to its nodes after writing to so many clients, which takes about as long as a read's round trip.
+pub(crate) const WRITES_IN_A_ROW: usize = 16;
+/// It does so only for this much of a turn. Under a flood, results and the commands behind them could keep one going.
+pub(crate) const DIVIDED_TURN_MS: Millis = 5;
 /// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 /// Some commands cost a thousand times more than others of their length, so each kind of reading also stops by the clock.

@@ -62,6 +62,8 @@ pub struct Shard {
     next_to_log: usize,
     /// The slots that have had an event in this turn.
     stirred: Vec<usize>,
+    /// The slots in which a result has let another command go, since this turn took its input.
+    unblocked: Vec<usize>,
     /// The slots whose clients are about to time out.
     urgent: VecDeque<usize>,
     /// What the other shards take this one to hold.
@@ -90,6 +92,7 @@ impl Shard {
             unlogged: BTreeSet::new(),
             next_to_log: 0,
             stirred: Vec::new(),
+            unblocked: Vec::new(),
             urgent: VecDeque::new(),
             posted_bytes: 0,
             visits: 0,
@@ -168,9 +171,9 @@ impl Shard {
         self.service.keeps_every_write = has_feed;
     }
 
-    /// Call it once the turn's events are in. The input that they announce has come after `since_ms`, and its time runs
+    /// Call it after each batch of events. The input that they announce has come after `since_ms`, and its time runs
     /// from then, whichever queue it waits in.
-    pub fn begin_turn(&mut self, now_ms: Millis, since_ms: Millis) {
+    pub fn note_time(&mut self, now_ms: Millis, since_ms: Millis) {
         self.service.now_ms = now_ms;
         for index in self.stirred.drain(..) {
             self.slots.all[index].connection.iter_mut().for_each(|c| c.note_input(since_ms));
@@ -188,6 +191,7 @@ impl Shard {
         if let Some(connection) = &mut slot.connection {
             let flight = connection.session.handle_result(&mut self.service, Ticket(tag as u32), result);
             self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
+            self.unblocked.extend(connection.session.has_command().then_some(index));
         } else {
             slot.denials.handle_result(&mut self.service, Ticket(tag as u32), &result);
         }
@@ -268,6 +272,7 @@ impl Shard {
         is_saturated: bool,
         submit: &mut impl FnMut(u64, EncodedCommand),
     ) {
+        self.unblocked.clear();
         self.hurry(now_ms);
         self.log_more();
         self.release_logged();
@@ -283,6 +288,15 @@ impl Shard {
         self.refuse_overdue(now_ms);
         if !is_saturated && self.urgent.is_empty() {
             self.admit_waiting(now_ms, submit);
+        }
+    }
+
+    /// The same for the commands that were only waiting for the results that have come since.
+    pub fn take_unblocked(&mut self, submit: &mut impl FnMut(u64, EncodedCommand)) {
+        while let Some(index) = self.unblocked.pop() {
+            if self.slots.all.contains(index) {
+                self.gather(index, submit);
+            }
         }
     }
 
@@ -303,14 +317,24 @@ impl Shard {
         }
     }
 
-    pub fn give_output(&mut self, now_ms: Millis) {
-        let mut until = None;
-        for _ in 0..std::mem::take(&mut self.visits) {
+    /// How many connections have yet to be written in this turn.
+    pub fn unwritten(&self) -> usize {
+        self.visits
+    }
+
+    /// Writes at most so many of them.
+    pub fn give_output(&mut self, now_ms: Millis, most: usize) {
+        let (visits, mut until) = (self.visits.min(most), None);
+        self.visits -= visits;
+        for _ in 0..visits {
             if let Some(index) = self.slots.to_visit.pop_front() {
                 self.drain(index, &mut until);
                 self.write(index, now_ms);
             }
         }
+    }
+
+    pub fn end_turn(&mut self, now_ms: Millis) {
         self.post(now_ms);
         self.evict_anonymous();
     }
@@ -581,4 +605,52 @@ impl Shard {
 fn is_over(until: &mut Option<Instant>) -> bool {
     let now = Instant::now();
     now >= *until.get_or_insert(now + READING_TIME_PER_TURN)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use countersign_types::command::{Reply, Value};
+
+    use super::*;
+
+    #[test]
+    fn a_result_within_a_turn_frees_the_next_command_and_leaves_in_that_turn() {
+        let (listener, poll) =
+            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let mut shard = Shard::new(0, Arc::new(Gauges::new(1)), service);
+        let _clients = [(); 2].map(|()| {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(b"AUTH sesame\r\nGET a\r\nSET a 1\r\n").unwrap();
+            let socket = listener.accept().unwrap().0;
+            socket.peek(&mut [0]).and_then(|_| socket.set_nonblocking(true)).unwrap();
+            let stream = Stream::accepted(mio::net::TcpStream::from_std(socket), None).unwrap();
+            shard.open(stream, false, poll.registry(), 0);
+            client
+        });
+        (0..2).for_each(|index| _ = shard.slots.wake(index));
+        let (mut reads, mut writes) = (Vec::new(), 0);
+        while reads.len() < 2 {
+            assert!(shard.has_work(false));
+            shard.take_input(0, false, &mut |tag, _| reads.push(tag));
+            shard.give_output(0, usize::MAX);
+        }
+
+        (0..2).for_each(|index| _ = shard.slots.wake(index));
+        shard.take_input(0, false, &mut |_, _| panic!("a write has passed a read of its key"));
+        shard.give_output(0, 1);
+        reads.into_iter().for_each(|tag| shard.handle_result(tag, Ok(Reply::One(Value::Ok).into())));
+        shard.take_unblocked(&mut |_, _| writes += 1);
+        assert_eq!((writes, shard.unwritten()), (2, 1));
+
+        // The connection that had been written already has its reply in the next turn.
+        let before = shard.counts.socket_writes;
+        shard.give_output(0, usize::MAX);
+        assert_eq!((shard.counts.socket_writes - before, shard.has_work(false)), (1, true));
+        shard.take_input(0, false, &mut |_, _| panic!("a command has left twice"));
+        shard.give_output(0, usize::MAX);
+        assert_eq!((shard.counts.socket_writes - before, shard.has_work(false)), (2, false));
+    }
 }

@@ -12,11 +12,12 @@ use countersign_dispatcher::Dispatcher;
 use countersign_net::Network;
 use countersign_resp::Service;
 use countersign_router::Router;
+use countersign_types::disk::DiskError;
 use countersign_types::{Millis, Now};
 use mio::Waker;
 
 use crate::gauges::Gauges;
-use crate::limits::SWEEP_EVERY_MS;
+use crate::limits::{DIVIDED_TURN_MS, SWEEP_EVERY_MS, WRITES_IN_A_ROW};
 use crate::shard::{Input, Shard};
 
 /// While writes wait for the access log. That is about as long as a sync takes.
@@ -76,7 +77,7 @@ impl Thread {
             .network
             .receive(&mut self.dispatcher, max_wait, &mut |event, _| self.shard.handle_event(event));
         self.shard.set_has_feed(!self.dispatcher.router.log().charter().feeders.is_empty());
-        self.shard.begin_turn(now.steady_ms, self.network.events_since_ms());
+        self.shard.note_time(now.steady_ms, self.network.events_since_ms());
         loop {
             match inbox.try_recv() {
                 Ok(input) => self.shard.handle_input(input, self.network.registry(), now.steady_ms),
@@ -98,12 +99,37 @@ impl Thread {
             self.dispatcher.submit(now, tag, command)
         });
         self.network.count_reads(std::mem::take(&mut self.shard.unprompted_reads));
-        if self.network.flush(&mut self.dispatcher).is_err() {
-            return false;
+        self.finish_turn(now).is_ok()
+    }
+
+    /// Sends the commands, and writes the replies. Writing to many clients takes several times as long as a node needs to
+    /// answer, so the nodes are served in between. `journal/decisions/nodes-between-clients.md` has what that gains.
+    fn finish_turn(&mut self, mut now: Now) -> Result<(), DiskError> {
+        let (is_long, until_ms) = (self.shard.unwritten() > WRITES_IN_A_ROW, now.steady_ms + DIVIDED_TURN_MS);
+        loop {
+            let is_divided = is_long && countersign_net::now().steady_ms < until_ms;
+            if is_divided {
+                now = self.hear_nodes();
+            }
+            self.network.flush(&mut self.dispatcher)?;
+            self.hand_out_results(now);
+            self.shard.give_output(now.steady_ms, if is_divided { WRITES_IN_A_ROW } else { usize::MAX });
+            if self.shard.unwritten() == 0 {
+                self.shard.end_turn(now.steady_ms);
+                return Ok(());
+            }
         }
+    }
+
+    /// Clients' new input is only noted, and waits for the next turn.
+    fn hear_nodes(&mut self) -> Now {
+        let now =
+            self.network.receive_more(&mut self.dispatcher, &mut |event, _| self.shard.handle_event(event));
+        self.shard.note_time(now.steady_ms, self.network.events_since_ms());
+        self.shard.now_us = self.started.elapsed().as_micros() as u32;
         self.hand_out_results(now);
-        self.shard.give_output(now.steady_ms);
-        true
+        self.shard.take_unblocked(&mut |tag, command| self.dispatcher.submit(now, tag, command));
+        now
     }
 
     /// Their connections' entries have mostly left the processor's caches, so each is fetched some results ahead.

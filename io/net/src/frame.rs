@@ -23,6 +23,8 @@ pub(crate) const GREETING: u8 = 0;
 /// Asks for any frame in return.
 pub(crate) const PROBE: u8 = 1;
 pub(crate) const ANSWER: u8 = 2;
+/// Says that the answer to a probe was late.
+pub(crate) const CONGESTED: u8 = 3;
 /// Plus the lane: all or part of a message.
 const PART: u8 = 4;
 
@@ -121,6 +123,7 @@ pub(crate) enum Frame<'a> {
     Greeting(&'a [u8]),
     Probe,
     Answer,
+    Congested,
     Message(Message),
     Refused(Breach),
 }
@@ -170,6 +173,7 @@ impl Incoming {
                 }
                 (PROBE, _) => Some(Frame::Probe),
                 (ANSWER, _) => Some(Frame::Answer),
+                (CONGESTED, _) => Some(Frame::Congested),
                 (_, Some(channel)) => {
                     let lane = self.lanes.get_mut(usize::from(kind.wrapping_sub(PART)));
                     lane.ok_or(LinkError::Protocol("an unknown kind of frame"))?.add(payload, channel)?
@@ -263,7 +267,7 @@ mod tests {
                     Frame::Message(message) => messages.push(Ok(codec::encode(&message))),
                     Frame::Refused(breach) => messages.push(Err(breach)),
                     Frame::Greeting(payload) => _ = Greeting::parse(payload)?,
-                    Frame::Probe | Frame::Answer => {}
+                    Frame::Probe | Frame::Answer | Frame::Congested => {}
                 }
             }
             incoming.keep(rest);

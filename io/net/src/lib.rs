@@ -9,6 +9,7 @@
 //! | `frame` | Messages cut into frames, so that an urgent one overtakes a long one |
 //! | `greeting` | The first frame each way, and who may open a link to whom |
 //! | `link` | One link's stages, and the check that it still carries traffic |
+//! | `congestion` | When a link must send fewer packets |
 //! | `strangers` | Which connection without a proven key makes room for a new one. The console uses it too |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
 //! | `network` | The loop |
@@ -16,6 +17,7 @@
 //! Their bounds stand together in `limits`.
 
 mod clock;
+mod congestion;
 pub mod descriptors;
 mod error;
 mod frame;

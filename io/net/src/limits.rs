@@ -56,6 +56,15 @@ pub const GATHERED_BYTES: usize = 16 << 10;
 /// One write in this many carries a probe, whose answer times the round trip.
 pub const WRITES_PER_TIMING: u32 = 64;
 
+// Congestion.
+
+/// With fewer peers, a process's messages already share packets when it is busy.
+pub const MANY_LINKS: usize = 128;
+/// A round trip this long comes of queues, and not of the distance between sites.
+pub const CONGESTED_ROUND_TRIP_MS: Millis = 150;
+/// A link that has been held back is soon prompt again, though the cause may remain.
+pub const CONGESTED_FOR_MS: Millis = 5_000;
+
 // One key's share of the loop's time, in microseconds.
 
 /// What a key may spend in one turn, apart from the message that takes it over.

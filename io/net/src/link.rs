@@ -10,6 +10,7 @@ use countersign_types::wire::policy::Channel;
 use countersign_types::{Message, Millis, Peer};
 
 use crate::LinkError;
+use crate::congestion::Congestion;
 use crate::frame::{self, Incoming, Outgoing};
 use crate::greeting::{Greeting, Stamp};
 use crate::limits::{ANSWER_WITHIN_MS, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
@@ -59,6 +60,7 @@ pub(crate) struct Link {
     pub listed_to_read: bool,
     pub listed_to_write: bool,
     pub spaced: Spaced,
+    pub congestion: Congestion,
     pub owes_answer: bool,
     /// Its process may have been succeeded.
     pub wants_probe: bool,
@@ -90,6 +92,7 @@ impl Link {
             listed_to_read: false,
             listed_to_write: false,
             spaced: Spaced::default(),
+            congestion: Congestion::default(),
             owes_answer: false,
             wants_probe: false,
             counted_bytes: 0,
@@ -160,6 +163,9 @@ impl Link {
         }
         if std::mem::take(&mut self.owes_answer) {
             frame::put(&mut signals, frame::ANSWER, &[]);
+        }
+        if let Some(is_congested) = self.congestion.prepare_write(&mut signals, now) {
+            stream.socket.set_nodelay(!is_congested)?;
         }
         self.outgoing
             .take_burst(|[urgent, normal, bulk]| stream.send(&[&signals, urgent, normal, bulk]))

@@ -31,6 +31,8 @@ pub struct Network {
     events: Events,
     events_are_full: bool,
     waker: Arc<Waker>,
+    /// The waker's event came within a turn, and has yet to end a wait.
+    is_woken: bool,
     listener: Option<TcpListener>,
     accepting: bool,
     /// Connections may be waiting that no event will announce again.
@@ -66,6 +68,7 @@ impl Network {
             events: Events::with_capacity(EVENTS_PER_TURN),
             events_are_full: false,
             waker,
+            is_woken: false,
             listener,
             accepting: false,
             accept_failed: false,
@@ -143,6 +146,21 @@ impl Network {
         foreign: &mut dyn FnMut(&Event, &mut M),
     ) -> Now {
         self.wait(max_wait);
+        self.deliver(machine, foreign)
+    }
+
+    /// The same within a long turn, for what has come meanwhile. It never waits, and no key gets a new share of the turn.
+    pub fn receive_more<M: Machine>(
+        &mut self,
+        machine: &mut M,
+        foreign: &mut dyn FnMut(&Event, &mut M),
+    ) -> Now {
+        self.poll(Duration::ZERO, now().steady_ms);
+        self.is_woken |= self.events.iter().any(|event| event.token() == WAKER);
+        self.deliver(machine, foreign)
+    }
+
+    fn deliver<M: Machine>(&mut self, machine: &mut M, foreign: &mut dyn FnMut(&Event, &mut M)) -> Now {
         let now = now();
         self.links.advance(now.steady_ms);
         self.links.adopt(machine.charter());
@@ -202,7 +220,7 @@ impl Network {
         let steady_ms = steady_ms_at(ended);
         self.links.end_turn(steady_ms);
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
-        let busy = self.accepting || unsent || self.links.is_busy();
+        let busy = std::mem::take(&mut self.is_woken) || self.accepting || unsent || self.links.is_busy();
         let due_ms = self.next_tick.min(self.links.spacing.next_due_ms());
         let until_due = if busy { 0 } else { due_ms.saturating_sub(steady_ms) };
         let mut wait = max_wait.min(Duration::from_millis(until_due));
@@ -213,6 +231,11 @@ impl Network {
             std::thread::sleep(pause);
             wait -= pause;
         }
+        self.poll(wait, steady_ms);
+        self.began = Instant::now();
+    }
+
+    fn poll(&mut self, mut wait: Duration, steady_ms: Millis) {
         // If events were always left behind, nobody could say how old they are.
         if self.events_are_full {
             self.events = Events::with_capacity(2 * self.events.capacity());
@@ -221,7 +244,6 @@ impl Network {
             assert!(error.kind() == ErrorKind::Interrupted, "polling cannot fail: {error}");
             wait = Duration::ZERO;
         }
-        self.began = Instant::now();
         self.events_are_full = self.events.iter().count() == self.events.capacity();
         self.waited_ms =
             [self.waited_ms[1], if self.events_are_full { self.waited_ms[1] } else { steady_ms }];

@@ -601,3 +601,17 @@ fn a_key_is_shared_only_if_its_first_host_is_heard_again_after_a_second_has_used
     let hosts = [[127, 0, 0, 1].into(), [127, 0, 0, 2].into()];
     assert!(node.seen.events.iter().any(|(_, event)| *event == LinkEvent::KeyShared(hosts)));
 }
+
+#[test]
+fn a_wake_that_comes_within_a_turn_ends_the_next_wait() {
+    const TURNS: u32 = 1_000;
+    let Process { mut network, mut seen } = Cluster::new().start(ROUTER);
+    let began = Instant::now();
+    for _ in 0..TURNS {
+        network.waker().wake().unwrap();
+        network.receive_more(&mut seen, &mut |_, _| {});
+        network.receive(&mut seen, Duration::MAX, &mut |_, _| {});
+    }
+    // Each wait would otherwise last until the next tick.
+    assert!(began.elapsed() < TURNS * Duration::from_millis(countersign_types::machine::TICK_MS) / 2);
+}

@@ -14,4 +14,4 @@ One range that was down could also hold up every other command, a lease's renewa
 **Fix.** After a batch has failed, batches go one at a time, until 32 of them have each taken under 200 ms. On a slow link none does, so the flood never returns. Small commands take no turn.
 In one run each, the restore ended in 68 s and sent 85 MB, and the backup in 99 s with 63 MB. The excess is likely the first flood, which has to drain once.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `after_a_failure_batches_go_one_at_a_time_and_small_commands_do_not`.

@@ -11,6 +11,6 @@ their ids are looked at, and more ranges mean larger ticks and not more. Pacing 
 
 The leader judges whether a leap is safe. A liar could so end a snapshot early, which it can already do by saying that its disk is full. Having followers judge it would take a read of the store when a tick is applied.
 
-**Test.** `a_snapshot_ends_on_time_although_its_range_seldom_has_a_turn_to_tick` is of the leaps. The pacing is shown only by the script: a scenario with enough ranges ran for minutes.
+**Test.** `a_snapshot_ends_on_time_although_its_range_seldom_has_a_turn_to_tick` is of the leaps. `many_ranges_take_turns_to_tick_while_a_snapshot_is_open` and the script are of the pacing.
 
 **Cost.** A new kind of entry. A snapshot ends up to two rounds of turns late: about 16 s with 400 ranges led by a node, and 8 minutes with 12,000. With `keep_once` under 64 minutes, ticks are too small for this, and are not paced.

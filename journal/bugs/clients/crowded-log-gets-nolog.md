@@ -12,6 +12,8 @@
 
 **Test.** `a_short_command_takes_its_place_in_a_crowded_log_as_it_comes`, and the script `crowded-log-gets-nolog`. Both were seen to fail without the fix.
 
+**The script runs alone.** Beside 16 others it once got 62 `NOLOG` and 67 `UNKNOWN`. Its crowd makes each command wait 3.5 s of the 4 that it may, so it has little slack. In three undisturbed runs the slowest took 3.54 to 3.65 s. We then paused its reader once: it held after 0.15 and 0.3 s, and failed after 0.5 s, though with `NOLOG` only. So a stall from its neighbours is the likely cause, but that run's logs were not kept. The pause does not explain the `UNKNOWN`s, which fit a stall of the nodes better, and a fault in the product is not ruled out. [Longer lines](../../decisions/outcomes-in-the-access-log.md) use up slack too. The workload and verdict are unchanged, and another model read the change and found it as strict.
+
 **Cost.** Short commands can keep a long one waiting, and can again put a slow log over 2 s behind, when it counts as failing.
 
 **Left.** With 63 clients and 300 keys each, 29 to 32% fail. That needs one queue for all threads' waiting commands. The script `crowded-log-refuses-long-commands` is expected to fail.

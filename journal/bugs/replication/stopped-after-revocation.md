@@ -40,3 +40,11 @@ We looked for one rule that would end the stuck moves.
 | A copy that has refused a fork claims its own entries against the joiner, which then gives way (branch `history-bound-fork`) | 31 of 12,000 | A new state for a small gain |
 
 Of ten runs that remained, two seem to be the test's own doing: it retires the leaving copy at version 3, which a liar can reach without removing it. In most of the others a restarted copy waits for a joiner's longer log of a *later* term, so no hash shows that there is a fork.
+
+## A liar that is emptied and keeps its key
+
+In `forks --feed` seed 130000718, a liar gave a follower a fork. That one restarted, and the liar said that it had noted the fork. So the follower entrusts that note to the node, for as long as it doubts its log.
+Operators then emptied the liar's disk, and ran the honest program under the same key. It took the note as a debt that the true log contradicts, and its own answer kept the follower's doubt alive. `draft vouch` did not end that. Revoking the node does.
+
+We did not let operators' word end an entrusted note. The same picture arises if the *third* copy lies, and the follower holds the only copy of an acknowledged write. Telling the two apart needs proof that the node's disk is newer than the note.
+`known_issue_a_range_goes_on_at_operators_word_once_its_liar_is_emptied` stages it.

@@ -35,6 +35,9 @@ fn main() -> Result<()> {
 }
 
 async fn drive(session: &mut Session<'_>) -> Result<()> {
+    if session.only_connects() {
+        return Ok(());
+    }
     let args = session.args();
     let mut channels = Vec::new();
     for number in session.connections() {

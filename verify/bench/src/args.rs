@@ -113,7 +113,7 @@ pub struct Args {
     pub threads: u32,
     #[arg(long, default_value = "10s", value_parser = parse_time, help_heading = "Load")]
     pub duration: Duration,
-    /// Unmeasured load before that, at least
+    /// Unmeasured load before that, at least. It begins once the connections have logged in
     #[arg(long, default_value = "1s", value_parser = parse_time, help_heading = "Load")]
     pub warm_up: Duration,
     /// Start measuring at this Unix time, so that several machines measure the same seconds

@@ -96,8 +96,9 @@ impl Connection {
         self.stream.send(&mut self.output)
     }
 
-    /// Completes the operations whose replies have come.
-    pub fn receive(&mut self, session: &mut Session<'_>, now: Micros) -> io::Result<()> {
+    /// Completes the operations whose replies have come. If the server `has_closed` the connection, no other event will
+    /// say so, and it reads on to the end.
+    pub fn receive(&mut self, session: &mut Session<'_>, has_closed: bool, now: Micros) -> io::Result<()> {
         loop {
             let (count, more) = self.stream.receive(&mut self.input[self.input_bytes..])?;
             self.input_bytes += count;
@@ -117,7 +118,7 @@ impl Connection {
                 input.resize(input.len() * 2, 0);
             }
             self.input = input;
-            if !more {
+            if !more && (count == 0 || !has_closed) {
                 return Ok(());
             }
         }

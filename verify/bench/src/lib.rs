@@ -49,7 +49,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     descriptors.current = descriptors.maximum;
     rustix::process::setrlimit(rustix::process::Resource::Nofile, descriptors)?;
-    run_with(&args, &target.pids, &|session| worker::drive(&target, session))
+    let connected = worker::Connected::default();
+    run_with(&args, &target.pids, &|session| worker::drive(&target, &connected, session))
 }
 
 /// Runs through any driver, and charges the CPU time of `server_pids` to the servers.

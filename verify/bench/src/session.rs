@@ -101,12 +101,17 @@ impl<'a> Session<'a> {
         matches!(self.phase, Phase::Preload | Phase::Audit)
     }
 
+    /// A driver that keeps no connections from one session to the next has nothing to do in such a one.
+    pub fn only_connects(&self) -> bool {
+        matches!(self.phase, Phase::Connect(_))
+    }
+
     /// Whether nothing is left to start. A failure during a preload undoes that.
     pub fn is_over(&self) -> bool {
         match self.phase {
             Phase::Preload => self.retries.is_empty() && self.next_to_preload().is_none(),
             Phase::Audit => self.retries.is_empty(),
-            Phase::Measure { .. } => self.now >= self.phase.window().end,
+            Phase::Connect(_) | Phase::Measure { .. } => self.now >= self.phase.window().end,
         }
     }
 
@@ -117,7 +122,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn has_due(&self) -> bool {
-        self.release().is_none_or(|due| due <= self.now) && !self.is_over()
+        self.release().is_none_or(|due| due <= self.now) && !self.is_over() && !self.only_connects()
     }
 
     /// The next operation, if one is due.
@@ -132,7 +137,7 @@ impl<'a> Session<'a> {
             None => {
                 let fresh = match self.phase {
                     Phase::Preload => (Kind::Set, smallvec![self.next_to_preload()?]),
-                    Phase::Audit => return None,
+                    Phase::Connect(_) | Phase::Audit => return None,
                     Phase::Measure { .. } => self.choose(),
                 };
                 self.started += 1;
@@ -328,7 +333,7 @@ impl<'a> Session<'a> {
 
     fn stamp(&self, op: &Op) -> Stamp {
         match self.phase {
-            Phase::Preload | Phase::Audit => Stamp::PRELOAD,
+            Phase::Preload | Phase::Connect(_) | Phase::Audit => Stamp::PRELOAD,
             Phase::Measure { .. } => Stamp { writer: self.run.oracle.writer, sent_ms: op.sent_ms },
         }
     }

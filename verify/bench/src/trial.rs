@@ -17,8 +17,13 @@ use crate::{Args, Micros, Session, cpu};
 /// Carries one thread's operations until its session is over and all of them are complete.
 pub type Driver<'a> = &'a (dyn Fn(&mut Session<'_>) -> Result<()> + Sync);
 
+/// A measurement begins without the connections that are not ready by then.
+const CONNECT_WITHIN_US: Micros = 5_000_000;
+
 pub(crate) enum Phase {
     Preload,
+    /// Makes the connections for the measurement that follows, and waits for their logins until this time at most.
+    Connect(Micros),
     /// Reads back every balance that a transfer has named.
     Audit,
     Measure {
@@ -56,6 +61,7 @@ impl Phase {
     pub fn window(&self) -> Range<Micros> {
         match self {
             Self::Preload | Self::Audit => 0..Micros::MAX,
+            Self::Connect(until) => 0..*until,
             Self::Measure { window, allowance: None, .. } => window.clone(),
             Self::Measure { window, allowance: Some(allowance), .. } => {
                 window.start..allowance.spent_at.get().map_or(window.end, |&spent| spent.min(window.end))
@@ -142,9 +148,12 @@ impl<'a> Trials<'a> {
             Some(unix_s) => {
                 let start = (u64::from(unix_s) * 1_000_000).checked_sub(run.unix_us_at_zero);
                 let start = start.filter(|&start| start > run.now()).context("--start-at has passed")?;
-                (start.saturating_sub(warm_up).max(run.now()), start)
+                let load_from = start.saturating_sub(warm_up).max(run.now());
+                self.connect(load_from)?;
+                (load_from, start)
             }
             None => {
+                self.connect(run.now() + CONNECT_WITHIN_US)?;
                 let unix_us = (run.unix_us_at_zero + run.now() + warm_up).next_multiple_of(interval);
                 (run.now(), unix_us - run.unix_us_at_zero)
             }
@@ -169,6 +178,12 @@ impl<'a> Trials<'a> {
             generator_cpu_s: after[1].seconds_since(&before[1]),
             ..report
         })
+    }
+
+    /// Thousands of logins take most of a second. Operations that fell due meanwhile would be a backlog, which a busy server
+    /// needs far longer than the warm-up to work off.
+    fn connect(&self, until: Micros) -> Result<()> {
+        self.run_threads(&Phase::Connect(until), |_| ()).map(drop)
     }
 
     /// `meanwhile` runs on this thread, and is told how to see that a driver has ended early.

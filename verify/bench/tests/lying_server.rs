@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,8 @@ enum Fault {
     None,
     /// Closes the connection now and then, and applies that write a little later. This is allowed.
     HangsUp,
+    /// Takes longer over each login than a whole trial lasts. This is allowed.
+    GreetsSlowly,
     ForgetsKeys,
     IgnoresLaterWrites,
     FlipsABit,
@@ -123,12 +125,6 @@ fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
 }
 
 fn bench(fault: Fault, flags: &str) -> Result<(), String> {
-    #[derive(Parser)]
-    #[command(args_override_self = true)]
-    struct Command {
-        #[command(flatten)]
-        args: countersign_bench::Args,
-    }
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let data = Arc::new(Mutex::new(Data::default()));
@@ -137,6 +133,9 @@ fn bench(fault: Fault, flags: &str) -> Result<(), String> {
             let data = Arc::clone(&data);
             thread::spawn(move || -> io::Result<()> {
                 stream.set_nodelay(true)?;
+                if fault == Fault::GreetsSlowly {
+                    thread::sleep(Duration::from_millis(2_500));
+                }
                 let mut input = BufReader::new(stream);
                 loop {
                     let words = read_command(&mut input)?;
@@ -146,6 +145,16 @@ fn bench(fault: Fault, flags: &str) -> Result<(), String> {
             });
         }
     });
+    run(address, flags)
+}
+
+fn run(address: SocketAddr, flags: &str) -> Result<(), String> {
+    #[derive(Parser)]
+    #[command(args_override_self = true)]
+    struct Command {
+        #[command(flatten)]
+        args: countersign_bench::Args,
+    }
     let line =
         format!("bench --address {address} --keys 20 --connections 4 --pipeline 4 --duration 2s {flags}");
     let args = Command::parse_from(line.split_whitespace().chain(["--warm-up=0s", "--interval=100ms"])).args;
@@ -173,6 +182,34 @@ fn a_correct_server_is_never_blamed() {
 #[test]
 fn a_write_with_no_answer_may_land_late() {
     assert_eq!(bench(Fault::HangsUp, "--preload --reads 50 --rate 3000"), Ok(()));
+}
+
+#[test]
+fn a_trial_begins_once_its_connections_have_logged_in() {
+    assert_eq!(bench(Fault::GreetsSlowly, "--rate 100"), Ok(()));
+}
+
+/// The last reply and the end of the stream come in one packet, so the socket reports them in one event.
+#[test]
+fn a_connection_that_closes_right_behind_a_reply_is_not_used_again() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (report, reports)) = (listener.local_addr().unwrap(), mpsc::channel());
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let mut input = BufReader::new(listener.accept()?.0);
+            read_command(&mut input)?;
+            socket2::SockRef::from(input.get_ref()).set_tcp_cork(true)?;
+            input.get_mut().write_all(b"+OK\r\n")?;
+            input.get_ref().shutdown(Shutdown::Write)?;
+            _ = report.send(read_command(&mut input).is_ok());
+        }
+    });
+    // The kernel may show the reply just before the end, so it is enough that one connection was left alone.
+    let is_left_alone = |_| {
+        _ = run(address, "--connections 1 --duration 500ms");
+        !reports.recv().unwrap()
+    };
+    assert!((0..5).any(is_left_alone));
 }
 
 #[test]

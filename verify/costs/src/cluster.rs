@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use countersign_approver::Approver;
-use countersign_chain::{Lineage, Start};
+use countersign_chain::Start;
 use countersign_dispatcher::Dispatcher;
 use countersign_memory::MemoryDisk;
-use countersign_node::{Disks, Node};
+use countersign_node::Disks;
 use countersign_resp::{Admission, DEFAULT_USER, Service, Session, Ticket, User};
-use countersign_router::Router;
+use countersign_roles::Program;
 use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::disk::{DiskError, Lsn, Wal};
 use countersign_types::encryption::{DiskKey, DiskKeys};
@@ -112,7 +111,7 @@ const PAST_SESSION: u64 = 1 << 32;
 const UNSETTLED_STEPS: usize = 256;
 
 pub struct Cluster {
-    machines: Vec<(usize, Box<dyn Machine>)>,
+    others: Vec<(usize, Program)>,
     router: (usize, Dispatcher),
     service: Service,
     session: Session,
@@ -128,46 +127,30 @@ impl Cluster {
         let mut genesis = testbed::genesis(3, 3, 1);
         genesis.splits = traffic::splits(ranges).map(Into::into).collect();
         genesis.charter.members.push(testbed::member("router".into(), Role::Router, String::new()));
-        let (keys, charter) = (Testbed::from_genesis(&genesis), Arc::new(genesis.charter.clone()));
-        let (genesis, now) = (Arc::new(genesis), Now { steady_ms: 0, unix_ms: keys.time_ms });
-        let (mut machines, mut router, mut folders) = (Vec::<(_, Box<dyn Machine>)>::new(), None, Vec::new());
-        for (id, member) in charter.members.iter().enumerate() {
-            let (identity, files) =
-                (keys.identity(ProcessId(id as u16)), Box::new(MemoryDisk::default().files()));
-            let start = Start {
-                identity,
-                genesis: genesis.clone(),
-                charter: charter.clone(),
-                lineage: Lineage::new(&genesis).into(),
-                seed: id as u64,
-            };
-            match member.role {
-                Role::Node => {
-                    let folder = folders.push_mut(tempfile::tempdir().expect("there is room for a folder"));
-                    let keys = DiskKeys { keys: vec![DiskKey::new([1; 32])], source: String::new() };
-                    let disk = countersign_disk::Disk::from(folder.path()).with_keys(keys);
-                    let opened = countersign_disk::open_node(disk, Default::default(), Arc::new(|| ()));
-                    let store = Box::new(opened.expect("the folder is new").1);
-                    let disks = Disks { page: None, wal: Box::<Forgetful>::default(), store, files };
-                    machines.push((
-                        id,
-                        Box::new(Node::open(start, disks, Default::default(), now).expect("it is new")),
-                    ));
-                }
-                Role::Approver => {
-                    machines.push((id, Box::new(Approver::open(start, files, now).expect("it is new"))))
-                }
-                Role::Router => {
-                    router =
-                        Some((id, Dispatcher::new(Router::open(start, files, now).expect("it is new"), 0)))
-                }
-                _ => {}
+        let (keys, genesis) = (Testbed::from_genesis(&genesis), Arc::new(genesis));
+        let (charter, now) = (&genesis.charter, Now { steady_ms: 0, unix_ms: keys.time_ms });
+        let (mut others, mut router, mut folders) = (Vec::new(), None, Vec::new());
+        for (id, member) in charter.members.iter().enumerate().filter(|(_, it)| it.role != Role::Coordinator)
+        {
+            let start = Start::at_genesis(keys.identity(ProcessId(id as u16)), &genesis, id as u64);
+            let mut disks = countersign_roles::disks(&MemoryDisk::default());
+            if member.role == Role::Node {
+                let folder = folders.push_mut(tempfile::tempdir().expect("there is room for a folder"));
+                let keys = DiskKeys { keys: vec![DiskKey::new([1; 32])], source: String::new() };
+                let disk = countersign_disk::Disk::from(folder.path()).with_keys(keys);
+                let opened = countersign_disk::open_node(disk, Default::default(), Arc::new(|| ()));
+                let store = Box::new(opened.expect("the folder is new").1);
+                disks = Disks { page: None, wal: Box::<Forgetful>::default(), store, ..disks };
+            }
+            match Program::open(start, disks, Default::default(), now).expect("it is new") {
+                Some(Program::Router(dispatcher)) => router = Some((id, *dispatcher)),
+                other => others.extend(other.map(|program| (id, program))),
             }
         }
         let roles: Vec<_> = charter.members.iter().map(|member| member.role).collect();
         let mut service = Service::new(vec![User::new(DEFAULT_USER, b"secret", Hash::default())], 1);
         let mut cluster = Self {
-            machines,
+            others,
             router: router.expect("the charter has one"),
             session: Session::new(&mut service),
             service,
@@ -265,6 +248,6 @@ impl Cluster {
             assert!(*first != b'-', "{}", output.escape_ascii());
             self.session.advance_output(&mut self.service, output.len());
         }
-        self.machines.iter_mut().for_each(|(id, machine)| self.wires.turn(*id, &mut **machine, now, ticks));
+        self.others.iter_mut().for_each(|(id, program)| self.wires.turn(*id, program.machine(), now, ticks));
     }
 }

@@ -5,7 +5,8 @@
 //! stays pending until the test completes it. To restart the process, drop it, call
 //! [`crash`](MemoryDisk::crash), and hand out the three parts again.
 //!
-//! That takes the place of the real log and store. [`Sectors`] and [`Turns`] go beneath those instead.
+//! That takes the place of the real log and store. [`Sectors`] and [`Turns`] go beneath those instead, and a disk
+//! [has sectors](MemoryDisk::sectors) that share its crashes, hangs and backups.
 
 mod files;
 mod folder;
@@ -18,7 +19,7 @@ mod wal;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use countersign_types::disk::{DiskError, Progress, Space};
+use countersign_types::disk::{DiskError, Progress, Space, Store};
 use countersign_types::folder::{Part, Stamp};
 use countersign_types::{Bytes, Span};
 use rand::SeedableRng;
@@ -42,12 +43,21 @@ pub struct Image {
     store: store::State,
     files: files::State,
     stamps: BTreeMap<Part, Stamp>,
+    sectors: Option<Sectors>,
+}
+
+impl Image {
+    /// A clone would share the sectors.
+    fn duplicate(&self) -> Self {
+        Self { sectors: self.sectors.as_ref().map(Sectors::duplicate), ..self.clone() }
+    }
 }
 
 #[derive(Default)]
 struct State {
     image: Image,
     page: Option<Progress>,
+    has_lost_power: bool,
     reading: store::Reading,
     checkpoint_bytes: usize,
     hung: bool,
@@ -103,9 +113,37 @@ impl MemoryDisk {
         MemoryPage(self.clone())
     }
 
+    /// For a process that keeps a real log and store. They are empty at the first call, and after a [wipe](Self::wipe).
+    pub fn sectors(&self, turns: &Turns, seed: u64) -> Sectors {
+        let State { image, cold, has_lost_power, .. } = &mut *self.state();
+        let sectors = image.sectors.get_or_insert_with(|| Sectors::new(turns, seed));
+        if std::mem::take(has_lost_power) {
+            sectors.restart(Crash::OfPower);
+        }
+        // Opening them waits for syncs, so nothing could end a hang.
+        sectors.alter(|it| (it.is_cold, it.is_hung) = (*cold, false));
+        sectors.clone()
+    }
+
+    fn beneath(&self, act: impl FnOnce(&Sectors)) {
+        if let Some(sectors) = &self.state().image.sectors {
+            act(sectors);
+        }
+    }
+
+    /// Nothing more reaches the sectors until the [crash](Self::crash). Otherwise dropping a real log would sync it.
+    pub fn halt(&self) {
+        self.beneath(|sectors| sectors.crash_after(0));
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.state().hung
+    }
+
     /// The machine restarts, which clears its page. The process must be down.
     pub fn reboot(&self) {
-        self.state().page = None;
+        let mut state = self.state();
+        (state.page, state.has_lost_power) = (None, true);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -131,6 +169,12 @@ impl MemoryDisk {
     pub fn complete_checkpoint(&self) -> bool {
         let is_hung = self.state().is_store_hung;
         !is_hung && self.complete(|image| image.store.pending(), |image| image.store.complete())
+    }
+
+    /// Takes a checkpoint of the store at once, whatever is wrong with the disk.
+    pub fn settle_store(&self) {
+        self.store().checkpoint();
+        self.state().image.store.complete();
     }
 
     /// How many background reads wait for [`complete_read`](Self::complete_read).
@@ -193,17 +237,23 @@ impl MemoryDisk {
         state.image.wal.crash(&mut random);
         state.image.store.crash(&mut random);
         state.image.files.crash(&mut random);
+        let crash = if std::mem::take(&mut state.has_lost_power) { Crash::OfPower } else { Crash::OfProcess };
+        if let Some(sectors) = &state.image.sectors {
+            sectors.restart(crash);
+            sectors.alter(|it| it.fails_next_sync = false);
+        }
         state.reading = store::Reading::default();
         (state.hung, state.failed, state.fail_next_sync) = (false, false, false);
     }
 
     pub fn image(&self) -> Image {
-        self.state().image.clone()
+        self.state().image.duplicate()
     }
 
     /// Puts an image back, as if the power had been cut when it was taken. The process must be down.
     pub fn restore(&self, image: &Image) {
-        self.state().image = image.clone();
+        self.state().image = image.duplicate();
+        self.state().has_lost_power = true;
         self.crash(0);
     }
 
@@ -234,11 +284,13 @@ impl MemoryDisk {
     /// Fails the next sync of any kind, and everything after it until a crash.
     pub fn fail_next_sync(&self) {
         self.state().fail_next_sync = true;
+        self.beneath(|sectors| sectors.alter(|it| it.fails_next_sync = true));
     }
 
     /// While hung, no background work completes.
     pub fn set_hung(&self, hung: bool) {
         self.state().hung = hung;
+        self.beneath(|sectors| sectors.alter(|it| it.is_hung = hung));
     }
 
     /// The store only says so. Every read still succeeds.
@@ -279,6 +331,15 @@ impl MemoryDisk {
     /// What reads of a space would see now.
     pub fn contents(&self, space: Space) -> BTreeMap<Bytes, Bytes> {
         without_tombstones(&self.state().image.store.live[space as usize])
+    }
+
+    pub fn contents_within(&self, space: Space, span: &Span) -> BTreeMap<Bytes, Bytes> {
+        self.state().image.store.rows(space, span).map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    /// A hash of those contents, which is cheap to ask for again. It fails where a scan would.
+    pub fn fingerprint(&self, space: Space, span: &Span) -> Result<u64, DiskError> {
+        self.state().image.store.fingerprint(space, span)
     }
 
     /// What a space held at the last durable checkpoint.

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::take;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -28,10 +29,31 @@ struct Checkpoint {
     settles_damage: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: u64,
+    bytes: u64,
+}
+
+impl Size {
+    /// Once the key's value has changed from the first to the second.
+    fn after(self, key: &[u8], values: [Option<&[u8]>; 2]) -> Self {
+        let [old, new] = values.map(|value| {
+            value
+                .map_or_else(Self::default, |value| Self { rows: 1, bytes: (key.len() + value.len()) as u64 })
+        });
+        Self { rows: self.rows + new.rows - old.rows, bytes: self.bytes + new.bytes - old.bytes }
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct State {
     pub live: Spaces,
     pub durable: Spaces,
+    /// Of each live space, unless it has to be counted again.
+    sizes: [Option<Size>; Space::COUNT],
+    /// The fingerprints that have been asked for, which each write keeps up to date.
+    prints: [Vec<(Span, u64)>; Space::COUNT],
     /// Spans that were deleted before all of `changes` that lie within them.
     erased: Vec<(Space, Span)>,
     changes: Changes,
@@ -51,6 +73,8 @@ pub struct Work {
     pub rows: usize,
     /// Reads that would have waited for a cold disk.
     pub cold_reads: usize,
+    /// Chances to move rows out of memory without a checkpoint.
+    pub spills: usize,
 }
 
 /// What ends with a process.
@@ -109,12 +133,44 @@ impl State {
         self.unreadable.push((space, span));
     }
 
+    fn size(&mut self, space: Space) -> Size {
+        let rows = self.live[space as usize].iter();
+        let count =
+            || rows.fold(Size::default(), |size, (key, value)| size.after(key, [None, value.as_deref()]));
+        *self.sizes[space as usize].get_or_insert_with(count)
+    }
+
+    pub fn rows(&self, space: Space, span: &Span) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let rows = (!span.is_empty()).then(|| self.live[space as usize].range(bounds(span)));
+        rows.into_iter().flatten().filter_map(|(key, value)| Some((key, value.as_ref()?)))
+    }
+
+    pub fn fingerprint(&mut self, space: Space, span: &Span) -> Result<u64, DiskError> {
+        self.check(space, |damaged| !span.is_empty() && damaged.overlaps(span))?;
+        if let Some((_, print)) = self.prints[space as usize].iter().find(|(known, _)| known == span) {
+            return Ok(*print);
+        }
+        let print = self.rows(space, span).fold(0, |print, (key, value)| print ^ row_print(key, Some(value)));
+        self.prints[space as usize].push((span.clone(), print));
+        Ok(print)
+    }
+
+    /// After many rows have changed at once.
+    fn forget_sums(&mut self, space: Space) {
+        self.sizes[space as usize] = None;
+        self.prints[space as usize].clear();
+    }
+
     fn check(&self, space: Space, touches: impl Fn(&Span) -> bool) -> Result<(), DiskError> {
         if self.unreadable.iter().any(|(damaged, span)| *damaged == space && touches(span)) {
             return Err(DiskError::Damaged("injected damage".into()));
         }
         Ok(())
     }
+}
+
+fn row_print(key: &[u8], value: Option<&[u8]>) -> u64 {
+    value.map_or(0, |value| BuildHasherDefault::<DefaultHasher>::new().hash_one((key, value)))
 }
 
 fn bounds(span: &Span) -> (Bound<Bytes>, Bound<Bytes>) {
@@ -185,11 +241,13 @@ impl Rows for MemoryStore {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        self.count(space, 0, true);
-        Background(&self.0).scan(space, span, reverse, &mut |key, value| {
-            self.count(space, 1, false);
+        let mut rows = 0;
+        let scanned = Background(&self.0).scan(space, span, reverse, &mut |key, value| {
+            rows += 1;
             visit(key, value)
-        })
+        });
+        self.count(space, rows, true);
+        scanned
     }
 }
 
@@ -237,7 +295,7 @@ impl Store for MemoryStore {
         for (space, span) in spans.iter().filter(|(_, span)| !span.is_empty()) {
             let live = &self.0.state().image.store.live[*space as usize];
             let within = live.range(bounds(span)).map(|(key, value)| (key.clone(), value.clone()));
-            Arc::make_mut(&mut rows[*space as usize]).extend(within);
+            Arc::make_mut(&mut rows[*space as usize]).append(&mut within.collect());
         }
         Frozen(Arc::new(rows))
     }
@@ -267,7 +325,12 @@ impl Store for MemoryStore {
         let store = &mut self.0.state().image.store;
         store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
         store.changes.insert((space, key.clone()), value.clone());
-        Arc::make_mut(&mut store.live[space as usize]).insert(key, value);
+        let old = Arc::make_mut(&mut store.live[space as usize]).insert(key.clone(), value.clone()).flatten();
+        let size = &mut store.sizes[space as usize];
+        *size = size.map(|size| size.after(&key, [old.as_deref(), value.as_deref()]));
+        for (_, print) in store.prints[space as usize].iter_mut().filter(|(span, _)| span.contains(&key)) {
+            *print ^= row_print(&key, old.as_deref()) ^ row_print(&key, value.as_deref());
+        }
     }
 
     fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]) {
@@ -293,6 +356,7 @@ impl Store for MemoryStore {
             store.changes.remove(&(space, key));
         }
         store.erased.push((space, span.clone()));
+        store.forget_sums(space);
     }
 
     fn delete_older(&mut self, span: &Span, before_ms: countersign_types::Millis) {
@@ -308,6 +372,7 @@ impl Store for MemoryStore {
         {
             store.changes.insert((Space::Once, key), None);
         }
+        store.forget_sums(Space::Once);
     }
 
     fn checkpoint(&mut self) -> u64 {
@@ -321,6 +386,11 @@ impl Store for MemoryStore {
         store.changed_bytes = 0;
         store.started += 1;
         store.started
+    }
+
+    fn spill(&mut self) -> Result<(), DiskError> {
+        self.0.state().reading.work.spills += 1;
+        Ok(())
     }
 
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
@@ -351,25 +421,56 @@ impl Store for MemoryStore {
     }
 
     fn usage(&self) -> Usage {
-        let state = self.0.state();
-        let rows = |space: Space| {
-            state.image.store.live[space as usize]
-                .iter()
-                .filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()))
-        };
-        let stored_bytes = Space::ALL.into_iter().flat_map(rows).sum::<usize>() as u64;
+        let state = &mut *self.0.state();
+        let store = &mut state.image.store;
+        let stored_bytes = Space::ALL.into_iter().map(|space| store.size(space).bytes).sum();
         let free_bytes = state.capacity_bytes.map_or(u32::MAX.into(), |it| it.saturating_sub(stored_bytes));
         Usage {
             lacks_memory: false,
             stored_bytes,
-            row_bytes: stored_bytes - rows(Space::Kept).sum::<usize>() as u64,
+            row_bytes: stored_bytes - store.size(Space::Kept).bytes,
             free_bytes: if state.full { 0 } else { free_bytes },
-            keys: rows(Space::Data).count() as u64,
+            keys: store.size(Space::Data).rows,
         }
     }
 
     fn take_damage(&mut self) -> Vec<(Space, Span)> {
         let store = &mut self.0.state().image.store;
         if std::mem::replace(&mut store.lost_taken, true) { Vec::new() } else { store.lost.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kept_fingerprint_is_that_of_a_fresh_count_and_changes_just_when_the_rows_do() {
+        let (disk, space) = (MemoryDisk::default(), Space::Once);
+        let span = |start: &str, end: &str| Span {
+            start: Bytes::copy_from_slice(start.as_bytes()),
+            end: Some(Bytes::copy_from_slice(end.as_bytes())),
+        };
+        let (watched, mut store) = (span("b", "y"), disk.store());
+        let look = || (disk.contents_within(space, &watched), disk.fingerprint(space, &watched).unwrap());
+        let mut before = look();
+        for step in 0..5_000_u32 {
+            let [kind, key, value, ..] = row_print(&step.to_le_bytes(), Some(&[])).to_le_bytes();
+            let key = [b'a' + key % 26];
+            match kind % 20 {
+                0 => store.delete_span(space, &span("a", "k")),
+                1 => store.delete_older(&span("h", "z"), u64::MAX),
+                2 => disk.crash(step.into()),
+                3 => disk.compact(),
+                4 => _ = (store.checkpoint(), disk.complete_checkpoint()),
+                5..8 => store.write(space, &key, None),
+                _ => store.write(space, &key, Some(&[value % 3; 16])),
+            }
+            let after = look();
+            let mut fresh = State { live: disk.state().image.store.live.clone(), ..State::default() };
+            assert_eq!(after.1, fresh.fingerprint(space, &watched).unwrap());
+            assert_eq!(after.0 == before.0, after.1 == before.1);
+            before = after;
+        }
     }
 }

@@ -42,7 +42,8 @@ impl State {
         self.tasks.get_mut(&self.running).expect("it is running")
     }
 
-    fn pass_the_turn(&mut self) {
+    /// Returns what wakes the next task. That must wait until the lock is free, or the task would only block on it.
+    fn pass_the_turn(&mut self) -> Arc<Condvar> {
         match self.tasks.values().filter_map(|task| task.wakes_at).min() {
             Some(earliest) => self.now = self.now.max(earliest),
             None => self.failure = Some("every task waits for another"),
@@ -50,7 +51,7 @@ impl State {
         let ready = self.tasks.iter().filter(|(_, task)| task.wakes_at.is_some_and(|at| at <= self.now));
         let chosen = ready.map(|(id, _)| *id).choose(&mut self.random);
         self.running = chosen.filter(|_| self.failure.is_none()).unwrap_or(FIRST);
-        self.me().turn.notify_one();
+        self.me().turn.clone()
     }
 }
 
@@ -76,10 +77,15 @@ impl Turns {
         state
     }
 
-    fn wait(mut state: MutexGuard<'_, State>, time: Option<Duration>) -> MutexGuard<'_, State> {
+    fn wait<'a>(&'a self, mut state: MutexGuard<'a, State>, time: Option<Duration>) -> MutexGuard<'a, State> {
         let (me, wakes_at) = (state.running, time.map(|time| state.now + time));
         state.me().wakes_at = wakes_at;
-        state.pass_the_turn();
+        let next = state.pass_the_turn();
+        if state.running != me {
+            drop(state);
+            next.notify_one();
+            state = self.state();
+        }
         Self::await_turn(state, me)
     }
 }
@@ -93,12 +99,15 @@ impl Scheduler for Turns {
         thread::spawn(move || {
             drop(Self::await_turn(turns.state(), id));
             let failure = catch_unwind(AssertUnwindSafe(run)).err().map(|_| "a background task has panicked");
-            let state = &mut *turns.state();
+            let mut guard = turns.state();
+            let state = &mut *guard;
             if let Some(joiner) = state.tasks.remove(&id).and_then(|task| task.joined_by) {
                 state.tasks.entry(joiner).and_modify(|task| task.wakes_at = Some(state.now));
             }
             state.failure = failure;
-            state.pass_the_turn();
+            let next = state.pass_the_turn();
+            drop(guard);
+            next.notify_one();
         });
         id
     }
@@ -112,14 +121,14 @@ impl Scheduler for Turns {
     }
 
     fn sleep(&self, time: Duration) {
-        drop(Self::wait(self.state(), Some(time)));
+        drop(self.wait(self.state(), Some(time)));
     }
 
     fn park(&self, timeout: Option<Duration>) {
         let mut state = self.state();
         if !state.me().was_unparked {
             state.me().is_parked = true;
-            state = Self::wait(state, timeout);
+            state = self.wait(state, timeout);
         }
         (state.me().is_parked, state.me().was_unparked) = (false, false);
     }
@@ -137,7 +146,7 @@ impl Scheduler for Turns {
         let me = state.running;
         if let Some(task) = state.tasks.get_mut(&task) {
             task.joined_by = Some(me);
-            drop(Self::wait(state, None));
+            drop(self.wait(state, None));
         }
     }
 }

@@ -292,7 +292,7 @@ impl World {
             *most = self.owned.copies_of(&self.log.map, range).max(*most);
         }
         for event in &applied.events {
-            if let Event::Finished { range, ending: Ending::Merged { upper } } = event {
+            if let Event::Finished { range, ending: Ending::Merged { upper }, .. } = event {
                 self.keys[range.0 as usize] += std::mem::take(&mut self.keys[upper.0 as usize]);
             }
         }

@@ -4,16 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use countersign_feeder::{Cut, Event, Feeder};
+use countersign_roles::share;
 use countersign_types::disk::Space;
-use countersign_types::feed::{Gap, Record, Share};
-use countersign_types::{Bytes, Charter, ProcessId};
+use countersign_types::feed::{Gap, Record};
+use countersign_types::{Bytes, ProcessId};
 
 use crate::checks::Feed;
 use crate::process::Program;
 use crate::world::World;
 use crate::{SECOND, Verdict};
-
-pub const BEAT_MS: u64 = 250;
 
 /// A beat that is fixed, with the shares of it that are done.
 struct Unfinished {
@@ -30,10 +29,6 @@ pub struct Archive {
     pub checks: Feed,
     /// The values that operators have signed for disputed rows.
     pub rulings: Vec<(Space, Bytes, Option<Bytes>)>,
-}
-
-pub fn share(id: ProcessId, charter: &Charter) -> Share {
-    Share { index: charter.feeders.range(..id).count() as u32, count: charter.feeders.len() as u32 }
 }
 
 impl World<'_> {

@@ -7,9 +7,9 @@
 //! | To read about | Open |
 //! |---|---|
 //! | What a seed varies | `scenario` |
-//! | Time, processes and messages | `world`, `process`, `network` |
+//! | Time, processes and messages | `world`, `process`, `network`, `real_disks` |
 //! | What goes wrong, and how much may at once | `faults`, `liars` |
-//! | What clients and operators do | `workload`, `payers`, `purges`, `operator`, `rotations` |
+//! | What clients and operators do | `workload`, `payers`, `pipelines`, `purges`, `operator`, `rotations` |
 //! | What must hold | `checks`, and `workload` for clients' answers |
 
 /// Ends the run with a violation unless the condition holds.
@@ -30,8 +30,10 @@ mod moments;
 mod network;
 mod operator;
 mod payers;
+mod pipelines;
 mod process;
 mod purges;
+mod real_disks;
 mod rotations;
 mod scenario;
 mod tally;
@@ -76,6 +78,10 @@ pub enum Mode {
     Disks,
     /// As the first, but a disk also loses writes after it has shut a voter out, beside a leader whose own disk lags.
     Proofs,
+    /// As the first, but nodes keep the real log and store on faked sectors, and no rows are altered.
+    Sectors,
+    /// As the first, but clients also send pipelines of RESP.
+    Resp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,6 +105,14 @@ pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, F
 /// The same, with the change feed on.
 pub fn run_feeding(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
     run_world(World::new(seed, mode, 1 + seed as usize % 2, tracer), seed)
+}
+
+/// The same with no payments across tags, whose traffic could wake a range that would otherwise stay stuck.
+pub fn run_without_payments(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
+    let mut world = World::new(seed, mode, 0, tracer);
+    world.workload.pays = false;
+    world.processes.iter_mut().for_each(|process| process.is_on_call = false);
+    run_world(world, seed)
 }
 
 fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
@@ -142,5 +156,5 @@ fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
     }
     world.tally.add("simulated seconds", world.time / SECOND);
     let at_ms = world.time / MS;
-    verdict.map(|()| world.tally).map_err(|violation| Failure { seed, at_ms, violation })
+    verdict.map(|()| std::mem::take(&mut world.tally)).map_err(|violation| Failure { seed, at_ms, violation })
 }

@@ -20,6 +20,9 @@ struct Arguments {
     /// Turn the change feed on, and compare it with what clients were told.
     #[arg(long)]
     feed: bool,
+    /// Leave out the payments across tags, so that ranges are idle more often.
+    #[arg(long, conflicts_with = "feed")]
+    no_payments: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -37,8 +40,12 @@ struct Arguments {
     trace: bool,
 }
 
-fn run(seed: u64, mode: Mode, [feed, trace]: [bool; 2]) -> Result<Tally, Failure> {
-    let run = if feed { countersign_sim::run_feeding } else { countersign_sim::run };
+fn run(seed: u64, mode: Mode, [feed, no_payments, trace]: [bool; 3]) -> Result<Tally, Failure> {
+    let run = match (feed, no_payments) {
+        (true, _) => countersign_sim::run_feeding,
+        (_, true) => countersign_sim::run_without_payments,
+        _ => countersign_sim::run,
+    };
     if !trace {
         return run(seed, mode, None);
     }
@@ -48,14 +55,15 @@ fn run(seed: u64, mode: Mode, [feed, trace]: [bool; 2]) -> Result<Tally, Failure
 }
 
 fn main() -> ExitCode {
-    let Arguments { mode, feed, seed: first, count, jobs, max_failures, trace } = Arguments::parse();
+    let Arguments { mode, feed, no_payments, seed: first, count, jobs, max_failures, trace } =
+        Arguments::parse();
     let (began, next) = (Instant::now(), AtomicU64::new(0));
     let results = Mutex::new((Tally::default(), 0_u64, 0_usize));
     let work = || {
         while let offset = next.fetch_add(1, Ordering::Relaxed)
             && offset < count
         {
-            let result = run(first.wrapping_add(offset), mode, [feed, trace]);
+            let result = run(first.wrapping_add(offset), mode, [feed, no_payments, trace]);
             let (total, passed, failed) = &mut *results.lock().expect("no thread panics with the lock");
             match result {
                 Ok(tally) => {

@@ -2,51 +2,18 @@
 
 use std::sync::Arc;
 
-use countersign_approver::Approver;
-use countersign_chain::{ChainClient, Start, ownership};
-use countersign_coordinator::Coordinator;
-use countersign_dispatcher::Dispatcher;
-use countersign_feeder::Feeder;
+use countersign_chain::{Start, ownership};
 use countersign_memory::MemoryDisk;
-use countersign_node::{Disks, Node, Options};
-use countersign_router::Router;
-use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
+use countersign_node::{Node, Options};
+use countersign_roles as roles;
+pub use countersign_roles::Program;
+use countersign_types::{Charter, Message, Now, Outbox, Peer, ProcessId, Role};
 
-use crate::feeders;
+use crate::real_disks::RealDisk;
 use crate::{MS, Micros, Verdict};
 
 /// The date at which every run begins.
 pub const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
-
-pub enum Program {
-    Node(Box<Node>),
-    Approver(Box<Approver>),
-    Coordinator(Box<Coordinator>),
-    Router(Box<Dispatcher>),
-    Feeder(Box<Feeder>),
-}
-
-impl Program {
-    pub fn machine(&mut self) -> &mut dyn Machine {
-        match self {
-            Self::Node(node) => &mut **node,
-            Self::Approver(approver) => &mut **approver,
-            Self::Coordinator(coordinator) => &mut **coordinator,
-            Self::Feeder(feeder) => &mut **feeder,
-            Self::Router(router) => &mut **router,
-        }
-    }
-
-    pub fn chain(&self) -> &ChainClient {
-        match self {
-            Self::Node(node) => node.chain(),
-            Self::Approver(approver) => approver.chain(),
-            Self::Coordinator(coordinator) => coordinator.chain(),
-            Self::Feeder(feeder) => feeder.router.chain(),
-            Self::Router(dispatcher) => dispatcher.router.chain(),
-        }
-    }
-}
 
 pub enum Input {
     Message(Peer, Box<Message>),
@@ -69,6 +36,7 @@ pub struct Process {
     pub id: ProcessId,
     pub role: Role,
     pub disk: MemoryDisk,
+    pub real_disk: Option<RealDisk>,
     /// When its last slow read began, unless that was long before a node was isolated.
     pub read_slowly_at: Option<Micros>,
     pub program: Option<Program>,
@@ -87,6 +55,8 @@ pub struct Process {
     /// The hours that have been left out of the run.
     pub skipped_ms: u64,
     pub charter_file: Option<Arc<Charter>>,
+    /// As a router, it ends the transactions that others have left.
+    pub is_on_call: bool,
 }
 
 impl Process {
@@ -95,6 +65,7 @@ impl Process {
             id,
             role,
             disk: MemoryDisk::new(checkpoint_bytes),
+            real_disk: None,
             read_slowly_at: None,
             program: None,
             life: 0,
@@ -107,6 +78,7 @@ impl Process {
             date_error_ms: 0,
             skipped_ms: 0,
             charter_file: None,
+            is_on_call: true,
         }
     }
 
@@ -118,10 +90,8 @@ impl Process {
         }
     }
 
-    /// A process that only dials is a new guest after each start, so replies to the old one go nowhere.
     pub fn peer(&self) -> Peer {
-        let listens = matches!(self.role, Role::Node | Role::Approver);
-        Peer { id: self.id, guest: if listens { 0 } else { self.life.max(1) } }
+        roles::peer(self.id, self.role, self.life.max(1))
     }
 
     pub fn node(&self) -> Option<&Node> {
@@ -129,41 +99,19 @@ impl Process {
     }
 
     pub fn open(&mut self, start: Start, options: Options, time: Micros) -> Verdict {
-        let (now, files) = (self.now(time), Box::new(self.disk.files()));
         let refused =
             |error: &dyn std::error::Error| format!("{:?} {} cannot start: {error}", self.role, self.id.0);
         ownership::claim(&mut self.disk, &start).map_err(|e| refused(&e))?;
-        self.program = Some(match self.role {
-            Role::Node => {
-                let disks = Disks {
-                    wal: Box::new(self.disk.wal()),
-                    store: Box::new(self.disk.store()),
-                    files,
-                    page: Some(Box::new(self.disk.page())),
-                };
-                Program::Node(Node::open(start, disks, options, now).map_err(|e| refused(&e))?.into())
-            }
-            Role::Approver => {
-                Program::Approver(Approver::open(start, files, now).map_err(|e| refused(&e))?.into())
-            }
-            Role::Coordinator => {
-                Program::Coordinator(Coordinator::open(start, files).map_err(|e| refused(&e))?.into())
-            }
-            Role::Router => {
-                let seed = start.seed;
-                let mut dispatcher =
-                    Dispatcher::new(Router::open(start, files, now).map_err(|e| refused(&e))?, seed);
-                dispatcher.is_on_call = true;
-                Program::Router(dispatcher.into())
-            }
-            Role::Reader => {
-                let share = feeders::share(self.id, &start.genesis.charter);
-                let router = Router::open(start, files, now).map_err(|e| refused(&e))?;
-                Program::Feeder(Feeder::new(router, share, None, feeders::BEAT_MS).into())
-            }
-            Role::Observer => return Ok(()),
-        });
-        self.life += 1;
+        let mut disks = roles::disks(&self.disk);
+        if let Some(real) = &self.real_disk {
+            let (wal, store) = real.open(&self.disk, start.seed).map_err(|e| refused(&e))?;
+            (disks.wal, disks.store) = (Box::new(wal), Box::new(store));
+        }
+        self.program = Program::open(start, disks, options, self.now(time)).map_err(|e| refused(&*e))?;
+        if let Some(Program::Router(dispatcher)) = &mut self.program {
+            dispatcher.is_on_call = self.is_on_call;
+        }
+        self.life += u32::from(self.program.is_some());
         Ok(())
     }
 }

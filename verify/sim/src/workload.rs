@@ -128,6 +128,8 @@ pub struct Workload {
     purges: Purges,
     moments: Moments,
     payers: Payers,
+    pub pipelines: Vec<crate::pipelines::Client>,
+    pub pays: bool,
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
@@ -148,6 +150,8 @@ impl Workload {
             purges: Purges::default(),
             moments: Moments::default(),
             payers: Payers::default(),
+            pipelines: Vec::new(),
+            pays: true,
             unique: ABSENT,
             closing: false,
             gives_up: false,
@@ -157,11 +161,12 @@ impl Workload {
 
     /// Those that draw their own tasks.
     pub fn busy_clients(&self) -> impl Iterator<Item = usize> + use<> {
-        (0..CLIENTS).chain(FIRST_PAYER..self.clients.len())
+        (0..CLIENTS).chain(FIRST_PAYER..if self.pays { self.clients.len() } else { 0 })
     }
 
     pub fn is_idle(&self) -> bool {
         self.clients.iter().all(|client| client.task.is_none() && client.next.is_none())
+            && self.pipelines.iter().all(|client| client.is_idle())
     }
 
     fn draw(&mut self, client: usize, random: &mut Random) -> (Task, Command) {
@@ -416,15 +421,19 @@ impl World<'_> {
     pub fn collect_results(&mut self, id: ProcessId) -> Verdict {
         let now = self.process(id).now(self.time);
         while let Some(Program::Router(router)) = &mut self.processes[usize::from(id.0)].program
-            && let Some((tag, result)) = router.poll_done(now)
+            && let Some((tag, result)) = router.poll_encoded(now)
         {
-            self.answer(tag as usize, result)?;
+            match u32::try_from(tag) {
+                Ok(index) => self.answer(index as usize, countersign_router::decode(result))?,
+                Err(_) => self.answer_pipeline(tag, result),
+            }
         }
         Ok(())
     }
 
     /// Clients of a router that stops cannot know what became of their commands.
     pub fn abandon_clients_of(&mut self, router: ProcessId) -> Verdict {
+        self.disconnect_pipelines(router);
         for index in 0..self.workload.clients.len() {
             if self.workload.clients[index].router == router && self.workload.clients[index].task.is_some() {
                 self.answer(index, Err(Failure::Unknown))?;
@@ -511,11 +520,12 @@ impl World<'_> {
             self.demand(waiting, |_| (Task::Reconcile(letter), Command::One(ledger)))?;
         }
         self.demand(waiting, |workload| workload.list(false))?;
-        if waiting.is_empty() {
+        if self.workload.pays && waiting.is_empty() {
             let (audited, (task, command)) =
                 (self.tally.count("audits across tags"), self.workload.payers.audit());
             self.demand(waiting, |_| (Task::Payers(task), command))?;
             ensure!(self.tally.count("audits across tags") > audited, "the accounts cannot be read back");
+            self.read_back_pipelines()?;
         }
         self.workload.payers.check_order()?;
         (0..BANKS)

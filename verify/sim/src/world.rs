@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 use std::fmt::Arguments;
 
 use countersign_chain::{Lineage, Start};
+use countersign_memory::Turns;
 use countersign_node::Node;
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
@@ -46,6 +47,7 @@ pub enum Event {
         work: Work,
     },
     Client(usize),
+    Pipeline(usize),
     Operator,
 }
 
@@ -55,6 +57,8 @@ pub enum Work {
     Sync,
     Checkpoint,
     Read,
+    /// A real disk has ended some work.
+    Woken,
     LinkDown(Peer),
 }
 
@@ -105,7 +109,16 @@ pub struct World<'a> {
     pub transfers: Transfers,
     pub archive: Archive,
     pub tally: Tally,
+    /// Of the real disks' threads, if there are any.
+    pub turns: Option<Turns>,
     tracer: Option<Tracer<'a>>,
+}
+
+/// A real store could not be closed on a disk that hangs.
+impl Drop for World<'_> {
+    fn drop(&mut self) {
+        self.processes.iter().for_each(|process| process.disk.halt());
+    }
 }
 
 impl<'a> World<'a> {
@@ -136,6 +149,7 @@ impl<'a> World<'a> {
             transfers: Transfers::default(),
             archive: Archive::default(),
             tally: Tally::default(),
+            turns: None,
         }
     }
 
@@ -151,9 +165,16 @@ impl<'a> World<'a> {
             // Requests to such a node wait while their rows are fetched, as if its data did not fit in memory.
             process.disk.set_cold(self.random.random_ratio(1, 4));
         }
+        if self.mode == Mode::Sectors {
+            self.scenario.alteration_percent = 0;
+            self.use_real_disks();
+        }
         self.start_all()?;
         self.await_feed()?;
         self.workload.busy_clients().for_each(|client| self.schedule(0, Event::Client(client)));
+        if self.mode == Mode::Resp {
+            self.begin_pipelines();
+        }
         self.schedule(0, Event::Operator);
         if self.mode != Mode::Outages && self.random.random() {
             self.allow_merges();
@@ -201,7 +222,8 @@ impl<'a> World<'a> {
         let deadline = self.time + patience;
         while let Some((time, event)) = self.agenda.pop_by(deadline) {
             ensure!(self.agenda.scheduled < MAX_EVENTS, "messages are going round in a loop");
-            self.time = time;
+            let passed = time - std::mem::replace(&mut self.time, time);
+            self.run_real_disks(passed);
             match event {
                 Event::Arrival { from, to, message, keys } => self.arrive(from, to, message, keys)?,
                 Event::Local { id, life, work } if self.is_in_life(id, life) => self.work(id, work)?,
@@ -210,6 +232,7 @@ impl<'a> World<'a> {
                 }
                 Event::Local { .. } => {}
                 Event::Client(client) => self.act_as_client(client)?,
+                Event::Pipeline(client) => self.act_as_pipeline(client)?,
                 Event::Operator => self.act_as_operator(),
             }
             self.switch_key()?;
@@ -267,6 +290,7 @@ impl<'a> World<'a> {
                 }
                 Input::Wake
             }
+            Work::Woken => Input::Wake,
             Work::LinkDown(peer) => Input::LinkDown(peer),
         };
         self.feed(id, input)
@@ -462,7 +486,10 @@ impl<'a> World<'a> {
         if !closes_links {
             self.process(id).disk.reboot();
         }
-        self.process_mut(id).program.take().map_or(Ok(()), |_| self.clear_away(id, closes_links))
+        let Some(program) = self.process_mut(id).program.take() else { return Ok(()) };
+        self.process(id).disk.halt();
+        drop(program);
+        self.clear_away(id, closes_links)
     }
 
     /// Follows the end of a process's program.

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 
-use countersign_sim::{Mode, Tally, run};
+use countersign_sim::{Mode, Tally, run, run_without_payments};
 use rayon::prelude::*;
 
 fn run_all(mode: Mode, seeds: Range<u64>) -> Tally {
@@ -44,6 +44,22 @@ fn the_promises_hold_while_much_goes_wrong() {
 #[test]
 fn they_hold_for_more_seeds_beside_those() {
     assert!(run_all(Mode::Promises, 40..120).count("operations answered") > 0);
+}
+
+#[test]
+fn they_hold_on_the_real_log_and_store_and_a_seed_still_decides_everything() {
+    let again = || run(5, Mode::Sectors, None).map(|tally| tally.to_string());
+    let (total, (first, second)) = rayon::join(|| run_all(Mode::Sectors, 0..5), || rayon::join(again, again));
+    assert!(total.count("images begun") > 0, "{total}");
+    assert_eq!(first.unwrap(), second.unwrap());
+}
+
+#[test]
+fn pipelines_of_resp_keep_their_order_and_their_errors_are_true() {
+    let total = run_all(Mode::Resp, 0..12);
+    for what in ["resp: answered", "resp: refused", "resp: unknown", "resp: connections lost"] {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
 }
 
 #[test]
@@ -93,6 +109,16 @@ fn ranges_serve_in_time_through_outages_with_no_operator() {
         assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
     }
     assert_eq!(total.count("operator: vouch"), 0);
+}
+
+#[test]
+fn no_range_needs_payments_to_wake_it_after_outages_and_lost_disks() {
+    for (mode, seeds) in [(Mode::Outages, 0..30), (Mode::Disks, 0..40)] {
+        seeds.into_par_iter().for_each(|seed| {
+            let tally = run_without_payments(seed, mode, None).unwrap_or_else(|it| panic!("{mode:?} {it}"));
+            assert_eq!(tally.count("payments across tags"), 0);
+        });
+    }
 }
 
 #[test]

@@ -46,8 +46,11 @@ impl Reservation {
     /// Waits for a turn and for the block of ports that frozen samples use.
     pub fn for_sample() -> Self {
         let turn = wait_for_turn();
-        let ports = eventually("the samples' ports are free", || {
-            claim_ports(SAMPLE_PORT).ok_or_else(|| format!("one from {SAMPLE_PORT} up is in use"))
+        // All the samples' other tests may come first, so this wait has no limit.
+        let ports = lock_file(&lock_folder("ports"), &SAMPLE_PORT.to_string());
+        ports.lock().expect("a file can be locked");
+        eventually("the samples' ports are free", || {
+            are_free(SAMPLE_PORT).then_some(()).ok_or_else(|| format!("one from {SAMPLE_PORT} up is in use"))
         });
         Self { first_port: SAMPLE_PORT, _turn: Some(turn), _ports: ports }
     }
@@ -59,9 +62,11 @@ fn lock_folder(kind: &str) -> PathBuf {
 }
 
 fn claim_ports(first: u16) -> Option<File> {
-    let lock = try_lock(&lock_folder("ports"), first.into())?;
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    (first..first + PORTS_PER_CLUSTER).all(is_free).then_some(lock)
+    try_lock(&lock_folder("ports"), first.into()).filter(|_| are_free(first))
+}
+
+fn are_free(first: u16) -> bool {
+    (first..first + PORTS_PER_CLUSTER).all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
 }
 
 fn wait_for_turn() -> File {

@@ -180,7 +180,7 @@ impl Cluster {
     pub async fn insist(&self, command: Command) -> Result<Reply> {
         let started = Instant::now();
         loop {
-            match self.turns.execute(&self.client, command.clone()).await {
+            match self.turns.execute(command.clone(), |it| self.client.execute(it)).await {
                 // One of the other backups gives way once it has been seen to have stopped.
                 Ok(Reply::Snapshots(managed)) if *managed == Managed::Refused(Refusal::TooMany) => {
                     ensure!(started.elapsed() < WAIT_FOR_ROOM, "{MAX_OPEN} other backups are running");

@@ -90,6 +90,9 @@ impl SequelArgs {
             "nothing shows that {place} was not altered; give --feed-signed-by the first feeder's public key"
         );
         let archive = Archive::new(Vault::open(&place, s3)?, identities.load()?);
+        if until == Moment::End {
+            await_backup(&archive, backup).await?;
+        }
         let [last, proof] = archive.at(until).await?;
         archive
             .check_signer(&proof, &signers)
@@ -102,6 +105,16 @@ impl SequelArgs {
         }
         Ok(Some(sequel))
     }
+}
+
+/// The archive lags by a second or two, so it may not yet have the marks of a backup that has just been taken.
+async fn await_backup(archive: &Archive, backup: &Manifest) -> Result<()> {
+    while countersign_net::now().unix_ms.abs_diff(backup.finished_ms) < MARKS_ARCHIVED_WITHIN_MS
+        && archive.ends().await?[1].closed_ms <= backup.finished_ms
+    {
+        tokio::time::sleep(REST).await;
+    }
+    Ok(())
 }
 
 /// From the first manifest that has a mark of the snapshot, through `last`.

@@ -26,6 +26,7 @@ use crate::feed::archive::{Archive, Stored};
 use crate::feed::limits::LOOK_AT_END_EVERY;
 use crate::feed::moment::{Moment, describe};
 use crate::output::{exact_date, note, plain, say, say_json};
+use crate::setup::slips::{Allowed, Slip};
 
 /// Every promotion's run is at least this, so a follower that is started again cannot get in its way.
 const PROMOTING: u64 = 1 << 63;
@@ -39,6 +40,8 @@ pub enum Command {
         /// For a planned switch: wait until the archive has every write that was acknowledged before this time
         #[arg(long, value_name = "TIME")]
         after: Option<Moment>,
+        #[command(flatten)]
+        allowed: Allowed,
         #[command(flatten)]
         args: Args,
     },
@@ -91,7 +94,7 @@ impl Command {
         loop {
             let ended = match &self {
                 Self::Follow(_) => standby.follow().await,
-                Self::Promote { after, .. } => standby.promote(*after).await,
+                Self::Promote { after, allowed, .. } => standby.promote(*after, allowed).await,
             };
             match ended {
                 Err(error) if error.is::<Astray>() => tokio::time::sleep(REST).await,
@@ -139,16 +142,24 @@ impl Standby<'_> {
     }
 
     /// Takes every range to the archive's end, and then settles at the head that they go no further.
-    async fn decide(&mut self, after: Option<Moment>) -> Result<Arc<Stored>> {
+    async fn decide(&mut self, after: Option<Moment>, allowed: &Allowed) -> Result<Arc<Stored>> {
         if let Some(after) = after {
             self.wait_for(after).await?;
         }
         let mut reached = self.take_over(PROMOTING).await?;
         let [_, end] = self.archive.ends().await?;
         while reached.number < end.number {
-            let next = self.next(&reached).await?;
-            let next = next
-                .with_context(|| format!("{} is damaged after {}", self.archive.vault, describe(&reached)))?;
+            let next = match self.whole_next(&reached).await {
+                Ok(next) => next,
+                Err(error) if after.is_some() => return Err(error),
+                // Unlike a gap, this may pass. The slip's name keeps a later run from giving up more than operators saw.
+                Err(error) => {
+                    let loss = format!("{error:#}, which loses all after {}", describe(&reached));
+                    allowed.check(&[Slip::new(format!("loss-after-{}", reached.beat), &loss)])?;
+                    note(format_args!("warning: {}", plain(&loss)));
+                    break;
+                }
+            };
             if next.gap().is_some() {
                 let gap = format!("the feed has a gap at {}", describe(&next));
                 ensure!(after.is_none(), "{gap}; to lose all from there on, leave out --after");
@@ -168,9 +179,9 @@ impl Standby<'_> {
         Ok(reached)
     }
 
-    async fn promote(&mut self, after: Option<Moment>) -> Result<()> {
+    async fn promote(&mut self, after: Option<Moment>, allowed: &Allowed) -> Result<()> {
         let is_decided = self.closure.stage().await? == Some(Stage::Finishing);
-        let last = if is_decided { None } else { Some(self.decide(after).await?) };
+        let last = if is_decided { None } else { Some(self.decide(after, allowed).await?) };
         self.closure.finish().await?;
         match (self.args.common.json, &last) {
             (true, _) => {
@@ -251,10 +262,28 @@ impl Standby<'_> {
         Ok(next)
     }
 
+    async fn whole_next(&self, reached: &Stored) -> Result<Arc<Stored>> {
+        let next = self.next(reached).await?;
+        let next =
+            next.with_context(|| format!("{} is damaged: a manifest is missing", self.archive.vault))?;
+        self.check_pieces(&next).await.map(|()| next)
+    }
+
+    async fn check_pieces(&self, manifest: &Stored) -> Result<()> {
+        for piece in manifest.pieces() {
+            self.archive.stored_piece(manifest, piece).await?;
+        }
+        Ok(())
+    }
+
     /// Every range must have all that came before the manifest.
     async fn replay(&mut self, manifest: Arc<Stored>) -> Result<Arc<Stored>> {
-        let mut reading = Reading::after_backup();
-        for stretch in Stretch::all_of(&manifest) {
+        let (mut reading, stretches) = (Reading::after_backup(), Stretch::all_of(&manifest));
+        if stretches.len() > 1 {
+            // No promotion can leave out a beat that has been begun.
+            self.check_pieces(&manifest).await?;
+        }
+        for stretch in stretches {
             let mut fold = Fold::default();
             stretch.read(&self.archive, None, &mut reading, |change| fold.apply(change.clone())).await?;
             // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the

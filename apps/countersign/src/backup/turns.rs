@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use countersign_client::{Client, Error};
+use countersign_client::Error;
 use countersign_types::command::{Command, Reply};
 use tokio::sync::Mutex;
 
@@ -21,22 +21,60 @@ pub struct Turns {
 }
 
 impl Turns {
-    pub async fn execute(&self, client: &Client, command: Command) -> Result<Reply, Error> {
+    pub async fn execute<F>(&self, command: Command, send: impl FnOnce(Command) -> F) -> F::Output
+    where
+        F: IntoFuture<Output = Result<Reply, Error>>,
+    {
         let is_batch = match &command {
             Command::Restore(step) => !step.items().is_empty() || countersign_kv::command_keys(&command) > 1,
             other => matches!(other, Command::At(_) | Command::Export(_)),
         };
         if !is_batch {
-            return client.execute(command).await;
+            return send(command).await;
         }
         let _turn = if self.prompt_needed.load(Relaxed) > 0 { Some(self.turn.lock().await) } else { None };
         let sent = Instant::now();
-        let result = client.execute(command).await;
+        let result = send(command).await;
         if result.is_err() {
             self.prompt_needed.store(PROMPT_BATCHES_NEEDED, Relaxed);
         } else if sent.elapsed() < PROMPT_BATCH {
             _ = self.prompt_needed.fetch_update(Relaxed, Relaxed, |needed| needed.checked_sub(1));
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::{pending, ready};
+
+    use countersign_types::command::{Export, Op};
+    use countersign_types::wire::replica::Cursor;
+    use countersign_types::{Failure, Span};
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    /// How many of eight such commands leave while none is answered.
+    fn sent_at_once(turns: &Turns, command: &Command) -> usize {
+        let sent = Cell::new(0);
+        let send = |_| {
+            sent.set(sent.get() + 1);
+            pending()
+        };
+        join_all((0..8).map(|_| turns.execute(command.clone(), send))).now_or_never();
+        sent.get()
+    }
+
+    #[test]
+    fn after_a_failure_batches_go_one_at_a_time_and_small_commands_do_not() {
+        let turns = Turns::default();
+        let batch = Command::Export(Export { span: Span::default(), from: Cursor::START }.into());
+        assert_eq!(sent_at_once(&turns, &batch), 8);
+        turns.execute(batch.clone(), |_| ready(Err(Error::Failed(Failure::Unknown)))).now_or_never();
+        assert_eq!(sent_at_once(&turns, &batch), 1);
+        assert_eq!(sent_at_once(&turns, &Command::One(Op::Get { key: "k".into() })), 8);
     }
 }

@@ -12,7 +12,7 @@ use countersign_rules::{Entry, Map, Refusal, Waiver, check_operator_merge, check
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Task};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, codec};
+use countersign_types::{Charter, ProcessId, Role, codec};
 use serde_json::json;
 
 use super::charter::update_file;
@@ -61,15 +61,7 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     let last = step.map_or(steps, usize::from);
     ensure!(last <= steps, "it has only {steps} steps");
     proposal.decisions.truncate(last);
-    let asker = panel.asker();
-    for next in proposal.decisions.iter().filter_map(charter_in) {
-        let key = panel.charter().member(asker).map(|member| member.key);
-        ensure!(
-            key.is_some_and(|key| next.by_key(&key) == Some(asker)),
-            "it voids the key that you submit it with, so you could not see the outcome; \
-             give another observer's --key, after adding one if need be"
-        );
-    }
+    check_own_key(&panel, &proposal.decisions)?;
 
     let was_confirmed = panel.learn_charters()?;
     // An epoch is for when one approver may be all that is left, and operators have signed for the block that it gave.
@@ -100,7 +92,19 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         if let Some(next) = charter_in(decision).filter(|_| !is_in_force(&ledger, decision)) {
             if *decision != proposal.decisions[done] {
                 let slips = new_slips((&proposal.decisions, &base), (&decisions[done..], &ledger));
-                slips.and_then(|slips| allowed.check(&slips)).context("other amendments have come first")?;
+                let patience = within.saturating_sub(started.elapsed());
+                slips
+                    .and_then(|slips| allowed.check(&slips))
+                    .and_then(|()| {
+                        await_others(
+                            &mut panel,
+                            &mut ledger,
+                            [base.map().charter(), next],
+                            patience,
+                            &allowed,
+                        )
+                    })
+                    .context("other amendments have come first")?;
             }
             let follows_a_step = decisions[..done].iter().any(|it| charter_in(it).is_some());
             if follows_a_step {
@@ -162,6 +166,23 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     Ok(())
 }
 
+fn check_own_key(panel: &Panel, steps: &[Entry]) -> Result<()> {
+    let (asker, today) = (panel.asker(), panel.charter());
+    let key = today.member(asker).map(|member| member.key);
+    let mut charters =
+        steps.iter().enumerate().filter_map(|(before, step)| Some((before, charter_in(step)?)));
+    let voiding = charters.find(|(_, next)| key.is_none_or(|key| next.by_key(&key) != Some(asker)));
+    let Some((before, next)) = voiding else { return Ok(()) };
+    let earlier = steps[..before].iter().rev().find_map(charter_in).unwrap_or(today);
+    let added =
+        earlier.with_role(Role::Observer).find(|&id| today.role(id).is_none() && next.role(id).is_some());
+    let advice = match added {
+        Some(id) => format!("submit it with --step {before}, and then with the --key of {}", next.name(id)),
+        None => "give another observer's --key, after adding one if need be".into(),
+    };
+    bail!("it voids the key that you submit it with, so you could not see the outcome; {advice}")
+}
+
 /// A rebuild retires only what is lost.
 fn check_retirements(panel: &mut Panel, step: &[Entry], is_rebuild: bool, allowed: &Allowed) -> Result<()> {
     let mut slips = if is_rebuild { Vec::new() } else { retirement::slips(panel, step)? };
@@ -180,6 +201,29 @@ fn new_slips(signed: (&[Entry], &Ledger), now: (&[Entry], &Ledger)) -> Result<Ve
     let (signed, mut now) = (signed?, now?);
     now.retain(|slip| signed.iter().all(|seen| seen.name != slip.name));
     Ok(now)
+}
+
+/// Other amendments have cut processes off since the draft, and its signers counted on those. So `next` waits until the
+/// cluster can spare whoever it stops too.
+fn await_others(
+    panel: &mut Panel,
+    ledger: &mut Ledger,
+    [drafted_on, next]: [&Charter; 2],
+    patience: Duration,
+    allowed: &Allowed,
+) -> Result<()> {
+    let stopping = stopped_by(ledger.map().charter(), next);
+    if stopping.is_empty() || cut_off(drafted_on, ledger.map().charter()).is_empty() || allowed.has("outage")
+    {
+        return Ok(());
+    }
+    let reasons = await_safety(panel, ledger, &stopping, patience)?;
+    allowed.check(&Vec::from_iter(reasons.into_iter().map(|reason| Slip::new("outage", reason))))
+}
+
+fn stopped_by(was: &Charter, next: &Charter) -> Vec<ProcessId> {
+    let retired = was.serving().map(|(id, _)| id).filter(|&id| next.role(id).is_none());
+    retired.chain(cut_off(was, next)).collect()
 }
 
 /// Waits until the nodes that `next` retires have been drained, and after an earlier step, until the cluster can spare
@@ -210,8 +254,7 @@ fn await_turn(
         panel.catch_up(ledger)?;
     }
     if follows_a_step {
-        let retired = was.serving().map(|(id, _)| id).filter(|&id| next.role(id).is_none());
-        let stopping = Vec::from_iter(retired.chain(cut_off(&was, next)));
+        let stopping = stopped_by(&was, next);
         let mut reasons =
             await_safety(panel, ledger, &stopping, deadline.saturating_duration_since(Instant::now()))?;
         if Instant::now() > deadline {

@@ -224,9 +224,11 @@ fn show(overview: &Overview) {
     });
     say_table(["PROCESS", "ROLE", "VERSION", "AGE"], others);
 
+    // Operators must see every key that is not served, and those ranges come first.
+    let shown = overview.at_risk.iter().filter(|range| !range.has_majority).count().max(RANGES_SHOWN);
     if !overview.at_risk.is_empty() {
         say("");
-        let ranges = overview.at_risk.iter().take(RANGES_SHOWN).map(|range| {
+        let ranges = overview.at_risk.iter().take(shown).map(|range| {
             let majority = if range.has_majority { "yes" } else { "NO" }.to_owned();
             [
                 range.range.to_string(),
@@ -239,7 +241,7 @@ fn show(overview: &Overview) {
         });
         say_table(["RANGE AT RISK", "MAJORITY", "HEALTHY", "UNHEALTHY", "BEHIND", "KEYS"], ranges);
     }
-    if overview.at_risk.len() > RANGES_SHOWN {
-        say(format_args!("... and {} more, which --json lists", overview.at_risk.len() - RANGES_SHOWN));
+    if overview.at_risk.len() > shown {
+        say(format_args!("... and {} more, which --json lists", overview.at_risk.len() - shown));
     }
 }

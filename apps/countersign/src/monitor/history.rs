@@ -150,7 +150,9 @@ impl History {
                 if is_order {
                     approved.push((range, line.clone()));
                 } else if is_receipt && let Some(approval) = self.open_orders.remove(&range) {
-                    line.nodes.clone_from(&approval.nodes);
+                    if line.nodes.is_empty() {
+                        line.nodes.clone_from(&approval.nodes);
+                    }
                     line.approval = Some(Box::new(approval));
                 }
             }
@@ -177,8 +179,8 @@ impl History {
     }
 
     fn inherit(&mut self, event: &Event) {
-        let (Event::Finished { range: old, ending: Ending::Split { child: new, .. } }
-        | Event::Finished { range: new, ending: Ending::Merged { upper: old } }
+        let (Event::Finished { range: old, ending: Ending::Split { child: new, .. }, .. }
+        | Event::Finished { range: new, ending: Ending::Merged { upper: old }, .. }
         | Event::Rebuilt { old, new, .. }) = event
         else {
             return;

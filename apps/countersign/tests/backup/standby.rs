@@ -22,9 +22,8 @@ use crate::{assert_refused, cluster, second_cluster, text};
 fn standby_of(source: &Cluster) -> (Cluster, [String; 2]) {
     let (standby, backup, [feed, signer, end]) =
         (second_cluster(2), source.scratch().join("backup"), until(source, "end"));
-    create(source, &backup, &[]).unwrap();
-    Consumer::new(source).catch_up();
     assert_fails(standby.ask(&["standby", "promote", &feed, &signer]), "no standby");
+    create(source, &backup, &[]).unwrap();
     restore(&standby, &backup, &[&feed, &signer, &end, "--standby"]).unwrap();
     (standby, [feed, signer])
 }

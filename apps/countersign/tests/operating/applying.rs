@@ -35,6 +35,25 @@ fn unrelated_proposals_take_effect_even_at_once_but_not_if_together_they_are_a_s
 }
 
 #[test]
+fn a_rotation_that_was_drafted_beside_another_waits_until_those_nodes_are_back() {
+    let reader = Reader::new();
+    reader.set_up();
+    // Without a hold the first rack is soon repaired around, and the second can then be spared.
+    reader.run("change hold hold --rack r1 --for 1h");
+    reader.run(
+        "for name in n{1..4}; do echo $name $(countersign key new $name.key); done >keys
+        head -2 keys >keys1; countersign draft rotate --keys keys1 --out first
+        tail -2 keys >keys2; countersign draft rotate --keys keys2 --out second
+        sign second; enact first",
+    );
+    reader.is_refused("countersign submit second --within 5s", "would lack a majority");
+    reader.run(
+        "for name in n1 n2; do stop $name; mv $name.key hosts/$name/key; start_again $name; done
+        countersign wait --within 2m; countersign submit second",
+    );
+}
+
+#[test]
 fn one_round_of_signatures_replaces_a_rack_a_router_and_an_operator() {
     let reader = Reader::new();
     reader.set_up();
@@ -54,6 +73,14 @@ fn one_round_of_signatures_replaces_a_rack_a_router_and_an_operator() {
     assert!(reader.node("n1").is_null());
     assert_records_are_whole(&reader);
     reader.assert_clean();
+
+    reader.run(
+        "mv next.toml inventory.toml; { without desk; countersign enrol observer desk2 --key desk2.key; } >next.toml
+        countersign draft apply next.toml --out observer; cp desk/charter people/ada/charter
+        cp desk/charter people/ben/charter; sign observer",
+    );
+    reader.is_refused("countersign submit observer", "with --step 1, and then with the --key of desk2");
+    reader.run("countersign submit observer --step 1; countersign submit observer --key desk2.key");
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn wait_until_converted(cluster: &Cluster) {
 fn an_earlier_releases_cluster_is_encrypted_while_it_serves() {
     // A value, a key, a split key in every role's map, and a member's name in the command log.
     let words = ["first 1", "{ada}balance", SPLIT_AT, "router1", ACCOUNT];
-    for sample in SAMPLES {
+    for sample in &SAMPLES[..FIRST_ENCRYPTED] {
         let cluster = Cluster::start_with(spec(), Reservation::for_sample, |scratch| {
             unpack(sample, scratch);
             let found = grep(&words, &[scratch.join("cluster/data")]);

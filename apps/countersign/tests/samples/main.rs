@@ -11,6 +11,7 @@
 
 mod down_node;
 mod encryption;
+mod unfinished;
 mod write;
 
 use std::path::Path;
@@ -20,13 +21,16 @@ use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually, program
 use serde_json::Value;
 
 /// Commit `f292430` wrote that of format 4, before ranges' clocks moved by ticks.
-const SAMPLES: [&str; 5] = [
+const SAMPLES: [&str; 6] = [
     "0.1.0-test-keys.tar.gz",
     "0.2.0-test-keys.tar.gz",
     "0.3.0-test-keys.tar.gz",
     "format-4-test-keys.tar.gz",
     "format-5-test-keys.tar.gz",
+    "format-6-test-keys.tar.gz",
 ];
+/// Those before this one are plain.
+const FIRST_ENCRYPTED: usize = 5;
 /// Only backups: a plain one, and an encrypted chain across a split, with its identity and their digests.
 const BACKUPS: &str = "0.3.0-backups-test-keys.tar.gz";
 /// Only a `cluster/` of three nodes. Release 0.3.0 had given n1 a range's data from n2 alone, and had not compared it.
@@ -81,6 +85,10 @@ fn assert_holds_the_sample(cluster: &Cluster) {
     assert_eq!(client.insist(&["GET", "{ada}balance"]).number(), Some(balance));
 }
 
+fn is_about_a_copy(alert_kind: &str) -> bool {
+    alert_kind.starts_with("disk-") || alert_kind == "copy-diverged"
+}
+
 fn unpack(sample: &str, into: &Path) {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(sample);
     assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(into).status().unwrap().success());
@@ -115,7 +123,6 @@ fn a_cluster_resumes_with_its_data_and_its_log() {
 
         // A node that could not read its disk would have been rebuilt from the others, and said so.
         let frozen = run(cluster.scratch(), "alerts --verify alerts --charter cluster/charter");
-        let is_about_a_copy = |kind: &str| kind.starts_with("disk-") || kind == "copy-diverged";
         let alerts = cluster.alerts().into_iter().filter(|alert| is_about_a_copy(&alert.kind));
         let counts: Vec<_> = alerts.map(|alert| (alert.kind, alert.count)).collect();
         assert_eq!(counts, [("disk-old".into(), disk_old(&frozen)["count"].as_u64().unwrap())]);

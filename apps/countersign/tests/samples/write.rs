@@ -30,9 +30,16 @@ fn lose_a_disk(cluster: &mut Cluster, node: &str) {
     cluster.wait_until_repaired();
 }
 
-fn new_archive() -> fs::File {
+pub fn new_archive() -> fs::File {
     let archive = std::env::var_os("COUNTERSIGN_NEW_SAMPLE").expect("COUNTERSIGN_NEW_SAMPLE is set");
     fs::File::create_new(archive).expect("a sample is never replaced")
+}
+
+/// The logs and `cluster.json` are left out, since they hold this machine's paths and process ids.
+pub fn pack(scratch: &Path, names: &[&str], archive: fs::File) {
+    let mut tar = Command::new("tar");
+    tar.args(["-cz", "--sort=name", "--numeric-owner", "--exclude=logs", "--exclude=cluster.json"]);
+    assert!(tar.args(names).current_dir(scratch).stdout(archive).status().unwrap().success());
 }
 
 fn write_first_values(cluster: &Cluster) {
@@ -85,11 +92,7 @@ fn a_new_sample() {
     cluster.assert_clean();
     cluster.kill(&cluster.names(|_| true));
 
-    // The logs and `cluster.json` hold this machine's paths and process ids.
-    let mut tar = Command::new("tar");
-    tar.args(["-cz", "--sort=name", "--numeric-owner", "--exclude=logs", "--exclude=cluster.json"]);
-    tar.args(["cluster", "blocks", "audit.json", "alerts", "undrain", "backup"]);
-    assert!(tar.current_dir(scratch).stdout(archive).status().unwrap().success());
+    pack(scratch, &["cluster", "blocks", "audit.json", "alerts", "undrain", "backup"], archive);
 }
 
 #[test]
@@ -113,18 +116,7 @@ fn new_backups() {
     });
     fs::write(scratch.join("digests.json"), digests.to_string()).unwrap();
 
-    let mut tar = Command::new("tar");
-    tar.args([
-        "-cz",
-        "--sort=name",
-        "--numeric-owner",
-        "base",
-        "incremental",
-        "plain",
-        "identity",
-        "digests.json",
-    ]);
-    assert!(tar.current_dir(scratch).stdout(archive).status().unwrap().success());
+    pack(scratch, &["base", "incremental", "plain", "identity", "digests.json"], archive);
 }
 
 #[test]
@@ -145,14 +137,5 @@ fn a_new_sample_with_an_uncompared_copy() {
     std::thread::sleep(std::time::Duration::from_secs(20));
     cluster.kill(&cluster.names(|it| it.name != "n3"));
 
-    let mut tar = Command::new("tar");
-    tar.args([
-        "-cz",
-        "--sort=name",
-        "--numeric-owner",
-        "--exclude=logs",
-        "--exclude=cluster.json",
-        "cluster",
-    ]);
-    assert!(tar.current_dir(cluster.scratch()).stdout(archive).status().unwrap().success());
+    pack(cluster.scratch(), &["cluster"], archive);
 }

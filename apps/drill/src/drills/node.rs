@@ -117,8 +117,7 @@ pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
 fn send_agreed_snapshot(rig: &mut Rig) -> Result<()> {
     let (target, watch) = rig.until("a copy asks two voters for their image", |rig| {
         let target = rig.target()?;
-        let is_third = |seat: &&Seat| ![target.leader, target.victim].contains(seat);
-        let third = *target.shape.voters.iter().find(is_third).context("the range has no third voter")?;
+        let third = target.third()?;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(third.node))?;
         Ok(offer_as_two_voters(rig, &target, third)?.then_some((target, watch)))
     })?;
@@ -359,7 +358,9 @@ fn append_as_leader(
         oldest: false,
     }));
     rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append)?)?;
-    judge_entries(rig, what, &watch, |rig| rig.has_strayed(target))
+    judge_entries(rig, what, &watch, |rig| {
+        Ok(rig.has_strayed(target)? || rig.has_logged(target, &action.to_payload())?)
+    })
 }
 
 /// An election can overwrite forged entries or pass them on while the drill waits for an alert. So unless that

@@ -31,7 +31,7 @@ pub enum ImageNote {
         nonce: u64,
         number: u32,
     },
-    /// Its [hash](Piece::contents_hash).
+    /// Its [link](Piece::link).
     PieceHash {
         nonce: u64,
         number: u32,
@@ -105,12 +105,12 @@ pub struct Piece {
     /// They follow the last row, at cursors of [`Space::Kept`].
     pub replies: crate::sessions::Replies,
     pub next: Option<Cursor>,
-    /// The link of the next piece.
+    /// The link of the next piece. After a stream's first piece, it is this one's own [place](Piece::place).
     pub rest: Hash,
 }
 
 impl Piece {
-    /// In a streamed image, this takes the place of the next piece's link.
+    /// In a stream's first piece, this takes the place of the next piece's link.
     pub const STREAMED: Hash = Hash([0xff; 32]);
 
     /// Covers all on which sound copies agree.
@@ -131,6 +131,12 @@ impl Piece {
         });
         let head = codec::encode(&(summary, &self.replies, &self.next));
         Hash(blake3::Hasher::new().update(&head).update(&self.items).finalize().into())
+    }
+
+    /// Ties a streamed piece to its image's manifest, and to where it begins. A round's nonce does not: a holder that
+    /// has lost its view can be told another index for the same round.
+    pub fn place(manifest: Hash, from: &Cursor) -> Hash {
+        Hash::of("stream", &(manifest, from))
     }
 
     /// Stands for a piece with these contents, and for all the pieces after it.

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::client::Fingerprint;
 use super::feed::BeatNews;
 use super::image::{ImageNote, Listing, Piece};
-use super::raft::{Appended, Index, Link, Position, RaftMessage, Term, opens_after};
+use super::raft::{Appended, Index, Link, Position, RaftMessage, Term, UNCHAINED, opens_after};
 use super::write::Logged;
 use super::{Lane, Packed};
 use crate::block::Head;
@@ -21,7 +21,7 @@ use crate::marks::Marks;
 use crate::order::{Change, Ending, Shape, Step};
 use crate::restore::Closed;
 use crate::seal::{Seal, Tag};
-use crate::sessions::{Sessions, Ticket};
+use crate::sessions::{Sessions, Shedding, Ticket};
 use crate::starts::Between;
 use crate::transaction::Resolved;
 use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
@@ -236,6 +236,12 @@ pub struct Summary {
 impl Summary {
     pub fn link(&self) -> Link {
         Link { at: self.applied, hash: self.chain }
+    }
+
+    /// For the entry that has just been applied. Only earlier releases logged entries outside the chain.
+    #[inline]
+    pub fn shedding(&self) -> Shedding {
+        if self.chain == UNCHAINED { Shedding::WholeSessions } else { Shedding::OldestReplies }
     }
 }
 

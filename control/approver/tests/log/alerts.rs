@@ -5,9 +5,10 @@ use countersign_rules::Command;
 use countersign_types::report::{Alert, Kind, Notice, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Millis, ProcessId, RangeId};
+use countersign_types::{Millis, ProcessId, RangeId, Standing};
 
 use crate::checkpoints::{aged, start_empty};
+use crate::forks::keep_one_approver;
 use crate::harness::Cluster;
 use crate::old_keys::amend;
 
@@ -166,4 +167,38 @@ fn every_node_of_a_large_cluster_can_have_an_alert_of_one_kind() {
     cluster.start(approver);
     (0..450).map(ProcessId).for_each(|node| report(&mut cluster, &[approver], node, (Kind::DiskOld, node)));
     assert_eq!(listed(&mut cluster, approver, Kind::DiskOld).len(), 450);
+}
+
+#[test]
+fn approvers_that_an_epoch_brings_in_take_over_the_alerts_of_the_one_that_it_kept() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let offence = (Kind::IllegalCommand, cluster.coordinators[0]);
+    report_to_all(&mut cluster, NODE, (Kind::DiskOld, NODE));
+    offend(&mut cluster);
+    let rotation = cluster.keys.rotation(offence.1);
+    amend(&mut cluster, rotation);
+    cluster.run(2 * INCIDENT_MS);
+    keep_one_approver(&mut cluster).into_iter().for_each(|id| cluster.start(id));
+    cluster.run(5_000);
+    assert_eq!(ages(&mut cluster, Kind::DiskOld), [Some(2); 4]);
+    assert_eq!(ended(&mut cluster, offence), [Some(true); 4]);
+}
+
+/// `alerts` believes a retired key only if two approvers name it as a reporter.
+#[test]
+fn new_approvers_name_the_reporter_of_an_alert_although_it_has_been_retired() {
+    let mut cluster = Cluster::running(1);
+    report_to_all(&mut cluster, NODE, (Kind::DiskOld, NODE));
+    cluster.lose_node(NODE);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(NODE));
+    cluster.keys.time_ms = cluster.map().time_ms();
+    let retirement =
+        cluster.keys.amendment(|it| it.members[usize::from(NODE.0)].standing = Standing::Retired);
+    amend(&mut cluster, retirement);
+    for approver in cluster.approvers.clone() {
+        start_empty(&mut cluster, approver);
+        cluster.run(5_000);
+        let reporters = listed(&mut cluster, approver, Kind::DiskOld).into_iter().map(|it| it.reporters);
+        assert_eq!(Vec::from_iter(reporters), [["n1"]]);
+    }
 }

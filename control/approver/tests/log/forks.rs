@@ -149,12 +149,11 @@ fn an_epoch_brings_both_branches_back_to_one_log() {
     }
 }
 
-#[test]
-fn an_epoch_replaces_a_lost_quorum() {
-    let mut cluster = Cluster::running(1);
+/// Three approvers are lost. Returns those that an epoch puts in their place, which have yet to start.
+pub fn keep_one_approver(cluster: &mut Cluster) -> Vec<ProcessId> {
     let lost = cluster.approvers[1..].to_vec();
     lost.iter().for_each(|&id| cluster.crash(id));
-    let epoch = epoch(&cluster, cluster.ledger().head(), |charter| {
+    let epoch = epoch(cluster, cluster.ledger().head(), |charter| {
         lost.iter().for_each(|id| charter.members[usize::from(id.0)].standing = Standing::Retired);
         charter
             .members
@@ -163,7 +162,13 @@ fn an_epoch_replaces_a_lost_quorum() {
     cluster.submit(&epoch);
     cluster.keys.block(&[epoch]).unwrap();
     cluster.approvers = cluster.keys.with_role(Role::Approver);
-    cluster.approvers.clone()[1..].iter().for_each(|&id| cluster.start(id));
+    cluster.approvers[1..].to_vec()
+}
+
+#[test]
+fn an_epoch_replaces_a_lost_quorum() {
+    let mut cluster = Cluster::running(1);
+    keep_one_approver(&mut cluster).into_iter().for_each(|id| cluster.start(id));
 
     cluster.lose_node(N0);
     cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));

@@ -4,6 +4,8 @@ use countersign_rules::Entry;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{ProcessId, Role};
 
+use crate::checkpoints::aged;
+use crate::forks::keep_one_approver;
 use crate::harness::{Cluster, Process};
 use crate::old_keys::amend;
 
@@ -97,4 +99,18 @@ fn approvers_on_old_disks_certify_nothing_below_the_head_of_a_node() {
         assert!(cluster.processes.keys().all(|&id| !cluster.chain(id).forked()));
         cluster.assert_no_accusation();
     }
+}
+
+#[test]
+fn three_approvers_that_an_epoch_brings_in_wait_for_the_log_of_the_one_that_it_kept() {
+    let mut cluster = aged();
+    cluster.keys.time_ms = cluster.map().time_ms();
+    let (kept, new) = (cluster.approvers[0], keep_one_approver(&mut cluster));
+    cluster.run(100);
+    cluster.filed = cluster.chain(kept).ledger().lineage().clone();
+    cluster.separate(&new, &Vec::from_iter(cluster.processes.keys().copied()));
+    new.iter().for_each(|&id| cluster.start(id));
+    assert_they_wait_for_the_log(&mut cluster, &new);
+    // So they need none of the blocks that may have been archived.
+    assert!(new.iter().all(|&id| cluster.chain(id).skipped_to() > 0));
 }

@@ -48,9 +48,7 @@ pub fn rotated() -> (Cluster, Vec<Identity>) {
 }
 
 pub fn start_on_the_first_charter(cluster: &mut Cluster, router: ProcessId) {
-    let genesis = cluster.genesis.clone();
-    let (charter, lineage) = (Arc::new(genesis.charter.clone()), Arc::new(Lineage::new(&genesis)));
-    let start = Start { identity: cluster.keys.identity(router), genesis, charter, lineage, seed: 0 };
+    let start = Start::at_genesis(cluster.keys.identity(router), &cluster.genesis, 0);
     let files = Box::new(cluster.disks.entry(router).or_default().files());
     cluster.processes.insert(router, Process::ChainClient(ChainClient::open(start, files).unwrap().into()));
 }

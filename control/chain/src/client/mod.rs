@@ -89,6 +89,14 @@ pub struct Start {
     pub seed: u64,
 }
 
+impl Start {
+    /// With a charter file that holds only the genesis.
+    pub fn at_genesis(identity: Identity, genesis: &Arc<Genesis>, seed: u64) -> Self {
+        let (charter, lineage) = (genesis.charter.clone().into(), Lineage::new(genesis).into());
+        Self { identity, genesis: genesis.clone(), charter, lineage, seed }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("the genesis is not valid: {0}")]

@@ -291,8 +291,11 @@ fn close_order(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
     if matches!(receipt.ending, Ending::Abandoned { .. }) {
         merges::part(edit, id);
     }
+    let before = edit.map.voters(id);
+    let only_in = |these: &[Seat], those: &[Seat]| Some(these.iter().find(|it| !those.contains(it))?.node);
+    let (removed, added) = (only_in(&before, receipt.voters), only_in(receipt.voters, &before));
     take_membership(edit, id, receipt);
-    edit.note(Event::Finished { range: id, ending: receipt.ending.clone() });
+    edit.note(Event::Finished { range: id, ending: receipt.ending.clone(), removed, added });
     match (receipt.ending, destination, source) {
         (Ending::Moved, ..) => edit.map.state.moves_done += 1,
         (Ending::Abandoned { stalled: true }, Some(learner), _) => skip(edit, id, learner.node),

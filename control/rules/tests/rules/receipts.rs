@@ -35,7 +35,9 @@ fn a_majority_of_the_resulting_voters_closes_an_order() {
     assert_eq!(log.map.version(RANGE), Some(0));
 
     let applied = say(&mut log, added, &receipt).unwrap();
-    assert_eq!(applied.events, [Event::Finished { range: RANGE, ending: Ending::Moved }]);
+    let moved =
+        Event::Finished { range: RANGE, ending: Ending::Moved, removed: Some(gone), added: Some(added) };
+    assert_eq!(applied.events, [moved]);
     assert_eq!((log.map.version(RANGE), log.map.order(RANGE), log.map.moves_done()), (Some(3), None, 1));
     assert!(voters(&log, RANGE).contains(&added) && !voters(&log, RANGE).contains(&gone));
 }

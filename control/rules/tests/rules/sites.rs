@@ -228,3 +228,20 @@ fn every_node_has_a_site_or_none_has_and_no_rack_is_in_two() {
     assert_eq!(error(|it| it.set_site(ProcessId(99), Some("s1"))), CharterError::BadSite("s1".into()));
     assert_eq!(error(|it| it.rules = RulesVersion::V4), CharterError::BeyondRules(RulesVersion::V4));
 }
+
+/// One site has only one of the five, and so has room for another.
+#[test]
+#[should_panic(expected = "may leave the lost site")]
+fn known_issue_none_of_five_copies_leaves_a_lost_site_without_operators() {
+    let mut log = sited(6, 6, 3, 30);
+    log.amend(|charter| charter.limits.copies = 5);
+    settle(&mut log);
+    let site = nodes_of(&log, "s1");
+    log.kill(&site[..1]);
+    log.find_silent(&site[1..]);
+    assert_eq!(log.map.check_death(log.map.incarnation(site[1])), Err(Refusal::SiteDown));
+    for request in log.map.ranges().flat_map(|range| all_legal_moves(&log, range)) {
+        let leaves = site.contains(&request.remove[0]) && !site.contains(&request.add[0]);
+        assert!(!leaves, "{request:?} may leave the lost site");
+    }
+}

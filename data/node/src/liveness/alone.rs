@@ -70,6 +70,8 @@ pub struct Outlook<'a> {
     pub own: Fitness,
     /// How long a ping may go unanswered.
     pub patience_ms: Millis,
+    /// How much sooner a peer is silent if approvers miss it too.
+    pub haste_ms: Millis,
     pub approvers_miss: &'a dyn Fn(ProcessId) -> bool,
 }
 
@@ -183,7 +185,7 @@ impl Alone {
         self.pairs.retain(|&node, _| !is_retired(node));
     }
 
-    pub fn tick(&mut self, Outlook { me, now, own, patience_ms, approvers_miss }: Outlook) {
+    pub fn tick(&mut self, Outlook { me, now, own, patience_ms, haste_ms, approvers_miss }: Outlook) {
         let gap_ms = self.ticked_at.replace(now).map_or(Millis::MAX, |at| now - at);
         self.paused_until = if gap_ms > OWN_PAUSE_MS { now + OWN_PAUSE_MS } else { self.paused_until };
         let has_paused = now < self.paused_until;
@@ -199,6 +201,7 @@ impl Alone {
         let (mut back, mut gone) = (Vec::new(), Vec::new());
         self.pairs.retain(|_, pair| !pair.is_usual(now));
         for (&node, pair) in &mut self.pairs {
+            let patience_ms = patience_ms - if haste_ms > 0 && approvers_miss(node) { haste_ms } else { 0 };
             pair.missed = pair.missed.map(|(since, ms)| (since, ms + ran_ms));
             let (missed_ms, waited_ms) = pair.missed.map_or((0, 0), |(since, ms)| (now - since, ms));
             let may_be_out_there = pair.word.has_left_you_out
@@ -272,7 +275,7 @@ mod tests {
                     }
                     (now >= from_ms).then(|| nodes[at].note_unanswered(peer, now));
                     let (own, patience_ms, approvers_miss) = (Fitness::Fit, SILENT_AFTER_MS, &|_| false);
-                    nodes[at].tick(Outlook { me, now, own, patience_ms, approvers_miss });
+                    nodes[at].tick(Outlook { me, now, own, patience_ms, haste_ms: 0, approvers_miss });
                     let outs = [nodes[0].is_out(ProcessId(1)), nodes[1].is_out(ProcessId(0))];
                     assert!(outs != [true; 2] && (now < 2_000 || outs != [false; 2]), "{lead_ms} at {now}");
                 }

@@ -243,7 +243,8 @@ impl Heartbeats {
         let (now, own, patience_ms) = (env.now(), self.own_fitness(env), env.peers.patience(SILENT_AFTER_MS));
         let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
         let able = if env.is_healthy() { own } else { Fitness::Unfit };
-        env.peers.alone.tick(Outlook { me: env.me, now, own: able, patience_ms, approvers_miss });
+        let haste_ms = env.peers.haste_ms();
+        env.peers.alone.tick(Outlook { me: env.me, now, own: able, patience_ms, haste_ms, approvers_miss });
         env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
         let mut concerned = std::mem::take(&mut env.peers.alone.changed);
         for &node in &concerned {

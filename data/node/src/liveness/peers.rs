@@ -3,6 +3,10 @@
 //! Routine pings share a fixed budget, so they are rare in a large cluster. Failover does not wait for
 //! them: a closed link, a router, an approver, an election or an unanswered message each prompt a probe.
 
+mod slow;
+mod slow_answer;
+mod tests;
+
 use std::collections::BTreeSet;
 
 use countersign_types::rate::{Bucket, Rate};
@@ -10,6 +14,7 @@ use countersign_types::starts::StartId;
 use countersign_types::wire::health::{Isolation, MAX_CUT_OFF};
 use countersign_types::{Millis, ProcessId};
 
+use self::slow_answer::SlowAnswer;
 use super::alone::Alone;
 use crate::limits::*;
 
@@ -33,6 +38,7 @@ struct State {
     /// When it last came back from a silence, and whether a link to it has closed since it last answered.
     returned_at: Option<Millis>,
     has_hung_up: bool,
+    slow_answer: Option<SlowAnswer>,
     /// How often it has started since it was last well, and how long its silences have been in all.
     relapses: (u32, Millis),
     start: Option<StartId>,
@@ -125,10 +131,11 @@ impl Peers {
         self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
     }
 
-    /// Whether the node has lately been silent and come back, and so is likely to end its present silence too. One that has
-    /// restarted or hung up does not count.
+    /// Whether the node has lately been silent and come back, or answered slowly, and so is likely to end its present silence
+    /// too. One that has restarted or hung up does not count.
     pub fn is_fitful(&self, node: ProcessId, now: Millis) -> bool {
         self.get(node).and_then(|state| state.returned_at).is_some_and(|at| now - at < FITFUL_MS)
+            || (node != self.me && self.slowness_ms(node, now) > 0)
     }
 
     /// The node has answered, and this start of it is on record. A silence that is long enough for a death and has led
@@ -183,6 +190,7 @@ impl Peers {
         if let Some(since) = self.entry(node).unanswered_since {
             self.sample(node, age_ms.max(now - since), cost_ms, now);
         }
+        self.entry(node).slow_answer = SlowAnswer::new(age_ms, now);
         age_ms < self.patience(STALE_ANSWER_MS)
     }
 
@@ -349,6 +357,7 @@ impl Peers {
     /// Its link closed, or it says that it is unhealthy.
     fn lose(&mut self, node: ProcessId, now: Millis) {
         let state = self.entry(node);
+        state.slow_answer = None;
         if state.silent_since.is_none() {
             state.silent_since = Some(now);
             self.changed.insert(node);
@@ -388,7 +397,8 @@ impl Peers {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
         let thinning = self.thinning();
         let routine_ms = self.routine_ms();
-        let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
+        let patience =
+            [self.patience(SILENT_AFTER_MS), self.patience(SUSPECT_SILENT_AFTER_MS) - self.haste_ms()];
         let mut due = Vec::new();
         self.watched.retain(|&node| {
             let state = &mut self.states[usize::from(node.0)];
@@ -407,6 +417,9 @@ impl Peers {
             if state.returned_at.take_if(|at| is_overdue || now - *at >= FITFUL_MS).is_some() {
                 self.changed.insert(node);
             }
+            if state.slow_answer.take_if(|it| it.has_lapsed(now)).is_some() && state.silent_since.is_some() {
+                self.changed.insert(node);
+            }
             let interval = match state.silent_since {
                 Some(_) if state.is_retired => return true,
                 Some(_) if state.is_urgent => PROBE_MS,
@@ -414,6 +427,10 @@ impl Peers {
                     LONG_SILENT_PROBE_MS * thinning
                 }
                 Some(_) => PROBE_MS,
+                // The first ping is more likely queued than lost, and hundreds of partners would each add to that queue.
+                None if thinning > 1 && state.unanswered_since.is_some() && !state.is_urgent => {
+                    LONG_SILENT_PROBE_MS
+                }
                 None if state.wanted || state.unanswered_since.is_some() => PROBE_MS,
                 None => return false,
             };
@@ -447,156 +464,5 @@ impl Peers {
             self.alone.note_ping(node, now);
         }
         due.into_iter().map(|(.., node)| node).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn pings_keep_to_their_budget_when_every_peer_is_silent_and_still_reach_each() {
-        let mut peers = Peers::new(ProcessId(0));
-        (1..450).for_each(|node| peers.lose(ProcessId(node), 0));
-        let mut pings: Vec<_> = (0..10_000).step_by(20).flat_map(|now| peers.tick(now)).collect();
-        assert!(pings.len() as Millis <= PINGS.burst + 10 * PINGS.per_s);
-        pings.sort_unstable();
-        assert!(pings.chunk_by(|a, b| a == b).map(<[_]>::len).filter(|&count| count >= 3).count() == 449);
-
-        peers.suspect(ProcessId(450));
-        assert_eq!(peers.tick(10_000)[0], ProcessId(450));
-    }
-
-    #[test]
-    fn a_peer_whose_log_has_stalled_is_still_known_to_be_full() {
-        let mut peers = Peers::new(ProcessId(0));
-        peers.hear(ProcessId(1), false, true, 0);
-        assert!(peers.is_full(ProcessId(1)) && !peers.hears(ProcessId(1)));
-    }
-
-    #[test]
-    fn timeouts_stretch_only_when_more_than_two_racks_are_silent() {
-        let mut peers = Peers::new(ProcessId(0));
-        let mut delay_with = |silent| {
-            (1..=silent).for_each(|node| peers.lose(ProcessId(node), 0));
-            peers.tick(0);
-            peers.patience(200)
-        };
-        assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
-    }
-
-    #[test]
-    fn a_lost_site_stretches_no_timeout_but_silence_in_two_sites_does() {
-        let mut peers = Peers::new(ProcessId(0));
-        peers.sites = [0..150, 150..300, 300..450].map(|ids| ids.map(ProcessId).collect()).into();
-        let mut delay_with = |silent: std::ops::Range<u16>| {
-            silent.for_each(|node| peers.lose(ProcessId(node), 0));
-            peers.tick(0);
-            peers.patience(200)
-        };
-        assert_eq!([150..300, 300..416].map(&mut delay_with), [200, 4_200]);
-    }
-
-    #[test]
-    fn nodes_that_are_dead_or_retired_stretch_no_timeout_and_the_retired_are_not_pinged() {
-        let mut peers = Peers::new(ProcessId(0));
-        for node in (1..=300).map(ProcessId) {
-            peers.add_partner(node);
-            peers.lose(node, 0);
-        }
-        peers.note_the_gone(|node| node.0 <= 40, |node| node.0 > 40);
-        let pinged: BTreeSet<_> = (0..10_000).step_by(20).flat_map(|now| peers.tick(now)).collect();
-        assert_eq!(pinged, (1..=40).map(ProcessId).collect());
-        assert_eq!((peers.patience(200), peers.thinning(), peers.hears(ProcessId(300))), (200, 1, false));
-    }
-
-    #[test]
-    fn in_a_large_cluster_a_silent_node_is_pinged_every_two_seconds() {
-        let mut peers = Peers::new(ProcessId(0));
-        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
-        peers.lose(ProcessId(1), 0);
-        let mut unanswered = 0;
-        for now in (0..10_000).step_by(20) {
-            for node in peers.tick(now) {
-                if node == ProcessId(1) { unanswered += 1 } else { peers.hear(node, true, false, now) }
-            }
-        }
-        assert_eq!(unanswered, 5);
-    }
-
-    #[test]
-    fn only_a_large_cluster_that_lags_all_over_waits_longer_for_it() {
-        let patience = |nodes, lag_ms| {
-            let mut peers = Peers::new(ProcessId(0));
-            (1..nodes).for_each(|node| peers.add_partner(ProcessId(node)));
-            peers.usual_cost_ms = lag_ms;
-            peers.patience(400)
-        };
-        assert_eq!([patience(30, 60), patience(450, 1), patience(450, 60)], [400, 412, 640]);
-        assert_eq!(patience(1_000, 60), 640, "two such waits must fit in a request's time");
-    }
-
-    #[test]
-    fn a_few_slow_peers_stretch_no_timeout_however_often_they_are_pinged() {
-        let mut peers = Peers::new(ProcessId(0));
-        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
-        for (now, sound) in (1_000..).step_by(100).zip(4..450) {
-            (1..4).for_each(|slow| peers.sample(ProcessId(slow), 800, 300, now));
-            assert!(peers.network_ms() <= 1 || now % 30_100 == 1_000, "at {now}");
-            peers.sample(ProcessId(sound), 1, 0, now);
-        }
-        assert_eq!((peers.patience(400), peers.network_ms()), (416, 1));
-    }
-
-    #[test]
-    fn a_node_with_many_peers_takes_the_blame_if_most_of_its_links_are_very_slow() {
-        let network_ms = |nodes, slow_ms| {
-            let mut peers = Peers::new(ProcessId(0));
-            (1..nodes).for_each(|node| peers.add_partner(ProcessId(node)));
-            for (now, node) in (1..=1_000).map(|second| 1_000 * second).zip((1..nodes).cycle()) {
-                peers.sample(ProcessId(node), if node % 4 == 0 { 0 } else { slow_ms }, 0, now);
-            }
-            peers.network_ms()
-        };
-        assert!(network_ms(450, 500) > 400 && network_ms(450, 60) < 10 && network_ms(6, 500) < 10);
-    }
-
-    #[test]
-    fn two_lost_racks_of_thirty_stretch_no_timeout_among_a_thousand_nodes() {
-        let mut peers = Peers::new(ProcessId(0));
-        (1..1_000).for_each(|node| peers.add_partner(ProcessId(node)));
-        (1..=68).for_each(|node| peers.lose(ProcessId(node), 0));
-        peers.tick(0);
-        assert_eq!(peers.patience(200), 200);
-    }
-
-    #[test]
-    fn routine_pings_do_not_stay_in_step() {
-        let mut peers = Peers::new(ProcessId(0));
-        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
-        let mut tick =
-            |now| peers.tick(now).into_iter().map(|node| peers.hear(node, true, false, now)).count();
-        assert_eq!(tick(0), 449);
-        let later: Vec<_> = (20..90_000).step_by(20).map(tick).collect();
-        assert!(later.iter().sum::<usize>() >= 449);
-        assert!(later.iter().all(|&count| count as u64 <= ROUTINE_PINGS_AT_ONCE));
-    }
-
-    #[test]
-    #[should_panic(expected = "too late to be shut out")]
-    fn known_issue_an_idle_node_with_sixty_partners_takes_over_a_second_to_miss_one() {
-        let mut peers = Peers::new(ProcessId(0));
-        (1..=60).for_each(|node| peers.add_partner(ProcessId(node)));
-        peers.tick(0).into_iter().for_each(|node| peers.hear(node, true, false, 0));
-        (20..=1_000).step_by(20).for_each(|now| drop(peers.tick(now)));
-        assert!(!peers.hears(ProcessId(1)), "too late to be shut out");
-    }
-
-    #[test]
-    fn a_node_that_is_told_to_suspect_itself_does_not() {
-        let mut peers = Peers::new(ProcessId(0));
-        [0, 1].map(ProcessId).into_iter().for_each(|node| peers.suspect(node));
-        (0..=SILENT_AFTER_MS).for_each(|now| drop(peers.tick(now)));
-        assert_eq!(peers.silent().collect::<Vec<_>>(), [ProcessId(1)]);
     }
 }

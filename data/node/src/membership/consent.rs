@@ -156,6 +156,11 @@ impl Consents {
             return true;
         }
         let Some(leader) = copy.raft.following(env) else { return false };
+        // A learner that is slow here too may well have stalled, and the advice would be to stop an honest leader.
+        if env.is_out(node) || env.slowness_ms(node) > 0 {
+            self.disputed = None;
+            return false;
+        }
         // Honest leaders blame it in turn, and each has its own time to hand over.
         self.disputed.take_if(|(disputed, _)| *disputed != (version, leader.node));
         let (_, since) = *self.disputed.get_or_insert(((version, leader.node), env.now()));

@@ -7,11 +7,13 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use countersign_raft::Environment;
 use countersign_rules::Map;
 use countersign_rules::step::Stage;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, ProcessId, RangeId};
 
+use super::consent::is_degraded;
 use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
@@ -25,6 +27,8 @@ struct Wait {
     since: Millis,
     /// The most that the cluster's own pace could account for.
     paced_ms: Millis,
+    /// The latest of the range's nodes that was seen to be slow, and when.
+    slow: Option<(ProcessId, Millis)>,
 }
 
 #[derive(Default)]
@@ -39,7 +43,11 @@ impl HeldRepairs {
         for copy in map.degraded().filter(is_ordered).filter_map(|range| replicas.state(range)) {
             let Some(holder) = holder(copy, env) else { continue };
             let wait = earlier.get(&copy.range()).copied().filter(|it| it.holder == holder);
-            let Wait { since, paced_ms, .. } = wait.unwrap_or(Wait { holder, since: now, paced_ms: 0 });
+            let Wait { since, paced_ms, slow, .. } =
+                wait.unwrap_or(Wait { holder, since: now, paced_ms: 0, slow: None });
+            let slow = slow_node(copy, env)
+                .map(|node| (node, now))
+                .or(slow.filter(|(_, at)| now - at < REPAIR_HELD_MS));
             // The leader may lead every range that it votes in, and start this one's move last.
             let leader = copy.leader(env).filter(|_| holder.1 == Stage::Waiting);
             let ahead = leader.and_then(|seat| open.get(&seat.node).copied()).unwrap_or(0);
@@ -47,9 +55,10 @@ impl HeldRepairs {
             if now - since >= REPAIR_HELD_MS + paced_ms {
                 let detail =
                     format!("the repair has waited {} s for it to take the next step", (now - since) / 1_000);
-                reports.push(copy.report(Kind::RepairHeld, holder.0, detail));
+                // The holder may itself be waiting for a slow node, and the advice about a sound one is to revoke it.
+                reports.push(copy.report(Kind::RepairHeld, slow.map_or(holder.0, |(node, _)| node), detail));
             }
-            self.0.insert(copy.range(), Wait { holder, since, paced_ms });
+            self.0.insert(copy.range(), Wait { holder, since, paced_ms, slow });
         }
         reports
     }
@@ -64,9 +73,23 @@ fn open_orders(map: &Map) -> BTreeMap<ProcessId, u64> {
     counts
 }
 
+/// It may be this node. Probation does not count, since a liar can bring that upon its peers.
+fn slow_node(copy: &State, env: &Env) -> Option<ProcessId> {
+    let is_slow = |&node: &_| env.slowness_ms(node) > 0;
+    copy.shape().members().map(|seat| seat.node).filter(|&node| !env.is_dead(node)).find(is_slow)
+}
+
 /// The one other node for which this copy is waiting, if it has no reason of its own to wait.
 fn holder(copy: &State, env: &Env) -> Option<(ProcessId, Stage)> {
-    let (shape, stage) = (copy.shape(), copy.open_order(env).map_or(Stage::Waiting, |(_, stage)| stage));
+    let shape = copy.shape();
+    let stage = match copy.open_order(env) {
+        Some((_, stage)) => stage,
+        // The order has ended here, and only its receipt is not in the command log yet.
+        None if shape.version > env.chain.map().order(copy.range())?.version && !is_degraded(copy, env) => {
+            return None;
+        }
+        None => Stage::Waiting,
+    };
     let hears_the_dead = shape
         .voters
         .iter()

@@ -1,7 +1,8 @@
 //! A copy that the map no longer lists asks the range whether that is true.
 //!
-//! It is deleted only when the receipt is in the log and a majority of the range's voters say so too. A copy that
-//! has no entry, and whose node has a newer seat, need not wait for that: the range may need the new copy to reach a majority.
+//! It is deleted only when the receipt is in the log and a majority of the range's voters say so too. A newer
+//! seat on its own node counts as one of them, since that can start only once this copy has gone. If this copy has no entry,
+//! it gives way to such a seat at the first answer.
 
 use countersign_raft::{Environment, RaftMessage, Status};
 use countersign_types::order::{Seat, Voters};
@@ -39,9 +40,9 @@ impl Removal {
             if !is_later || voters.contains(&me) {
                 self.0 = None;
             } else if self.0.as_ref().is_none_or(|question| question.version != version) {
-                let (nonce, confirmed) = (env.random(), Voters::new());
-                let is_in_the_way =
-                    copy.raft.log().last().index == 0 && voters.iter().any(|seat| seat.node == env.me);
+                let nonce = env.random();
+                let confirmed: Voters = voters.iter().copied().filter(|seat| seat.node == env.me).collect();
+                let is_in_the_way = copy.raft.log().last().index == 0 && !confirmed.is_empty();
                 self.0 = Some(Box::new(Question {
                     asker: me.node,
                     nonce,

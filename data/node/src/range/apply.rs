@@ -182,7 +182,7 @@ fn remember(
         summary.closed = kv::restore::within(&summary.shape.span, closed);
     }
     shed.note(ticket, summary.sessions.record(ticket, reply), env.now());
-    shed.note(ticket, summary.sessions.fit(store)?, env.now());
+    shed.note(ticket, summary.sessions.fit(summary.shedding(), store)?, env.now());
     Ok(())
 }
 

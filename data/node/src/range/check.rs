@@ -80,6 +80,8 @@ impl Checker {
             copy.ahead = Ahead::after(&copy.summary);
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
             self.unstamped.clear();
+            // Decoded entries are numbered back from the end of the log, which the cut may have moved.
+            out.decoded.clear();
             (self.matched_after, self.told) = (copy.applied(), copy.applied());
         }
         // Before a restart it may have dissented.
@@ -99,7 +101,7 @@ impl Checker {
                 out.need(Duty::Apply);
                 break;
             }
-            let (mut deleted, committed_before) = (None, copy.raft.commit().index.min(index - 1));
+            let mut deleted = None;
             let payload = out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)?;
             let payload = opening::name(payload, copy);
             copy.ahead.note_if_opening(&payload, index);
@@ -122,9 +124,11 @@ impl Checker {
                         self.waits_for = index;
                         Outcome::Tick { elapsed: tick.elapsed, is_leap: matches!(action, Entered::Leap(_)) }
                     }
-                    // Its leader went by all that it had applied.
-                    Entered::Disclaim(_) if copy.applied() < committed_before => {
-                        self.waits_for = committed_before;
+                    // An earlier entry may make the range forget the write, and its leader may have applied that first.
+                    Entered::Disclaim(write)
+                        if copy.applied() + 1 < index && copy.forgotten(write.ticket).is_none() =>
+                    {
+                        self.waits_for = copy.applied() + 1;
                         break;
                     }
                     Entered::Disclaim(write) => {

@@ -1,10 +1,11 @@
 //! The leader deletes the `ONCE` ids that have been kept for long enough, and dates those that a restore has brought.
 //!
-//! Ids lie in the order of their keys, so it makes passes over all of them. A pass always runs to the end,
-//! and outruns the writers: only the reading of ids that are older than the pass and still live is paced.
+//! Ids lie in the order of their keys, so it makes passes over all of them. A pass outruns the writers:
+//! only the reading of ids that are older than the pass and still live is paced.
 //!
 //! When a pass meets an expired id, one entry ends all that are as old. Only in a range with keys that a restore has
-//! closed does it list them, since the ids of those keys must stay.
+//! closed does it list them, since the ids of those keys must stay. After such an entry the rest of the pass could find
+//! only undated ids, so most passes end there.
 
 use countersign_kv::once::{self, Kept};
 use countersign_kv::snapshot::List;
@@ -24,8 +25,8 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
 use crate::storage::walk::{self, Size};
-use crate::trust::clock;
 use crate::trust::lives::{self, Lives};
+use crate::trust::{clock, signers};
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
@@ -62,6 +63,8 @@ pub enum Due {
 #[derive(Default)]
 pub struct Expiry {
     pass_began_ms: Option<Millis>,
+    /// How many more passes may end at a cut-off. A leader's first may not, or frequent elections would leave ids undated.
+    short_passes: u8,
     /// Where the pass goes on, if one is under way.
     next: Option<Cursor>,
     /// The last entry that changed ids. A piece is read after that entry is applied,
@@ -75,7 +78,7 @@ pub struct Expiry {
 /// What one piece holds.
 pub struct Expired {
     ids: Vec<Effect>,
-    /// It has met an id from before this time, and is read again once all those have been deleted.
+    /// It has met an id from before this time, and unless the pass ends, is read again once all those have been deleted.
     cutoff_ms: Option<Millis>,
     next: Option<Cursor>,
     changed_at: Index,
@@ -122,9 +125,7 @@ impl Expiry {
             outlived.before_ms = outlived.before_ms.min(asked.before_ms);
         }
         self.asked = Some((outlived, env.now()));
-        for &voter in copy.shape().voters.iter().filter(|voter| voter.node != env.me) {
-            out.send(voter, Body::AskOutlived(outlived.into()));
-        }
+        signers::ask(copy.shape(), &Body::AskOutlived(outlived.into()), env, out);
     }
 
     /// Takes a follower's signature, with which the pass can go on.
@@ -195,6 +196,11 @@ impl Expiry {
         let is_valid = may_log && copy.may_log_upkeep(env) && self.changed_at == expired.changed_at;
         if is_valid {
             self.next = expired.next.take();
+            if self.next.is_none() {
+                self.short_passes = SHORT_EXPIRY_PASSES;
+            } else if expired.cutoff_ms.is_some() && self.short_passes > 0 {
+                (self.next, self.short_passes) = (None, self.short_passes - 1);
+            }
         }
         if self.next.is_some() {
             out.need(Duty::Expire);

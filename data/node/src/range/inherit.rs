@@ -150,7 +150,7 @@ pub fn merge(
     summary.marks = summary.marks.joined(marks);
     (summary.changed, ahead.marks, ahead.is_still) = (summary.chain, summary.marks.clone(), false);
     summary.sessions.absorb(sessions);
-    summary.sessions.fit(store)?;
+    summary.sessions.fit(summary.shedding(), store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(*forgot_below);
     *shed = ShedWrites::unknown(summary, env.now());
     let doubted = (!doubted.is_empty()).then(|| (upper_shape.range, history.clone()));
@@ -244,6 +244,7 @@ pub fn rebuild(
             pace: _,
         } = source;
         summary.sessions.absorb(&sessions.whole(store)?);
+        summary.sessions.fit(summary.shedding(), store)?;
         summary.history.forgot_below = summary.history.forgot_below.max(history.forgot_below);
         summary.disputes.extend(disputed::within(&span, disputes));
         summary.written_bytes = summary.written_bytes.saturating_add(source.estimated_bytes());

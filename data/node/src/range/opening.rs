@@ -95,11 +95,18 @@ pub fn name(mut payload: Payload, copy: &State) -> Payload {
 pub struct Opener {
     /// The last of the node's resumes that it has dealt with.
     seen: u64,
+    pub written_ms: Millis,
 }
 
 impl Opener {
     pub fn is_due(&self, env: &Env) -> bool {
         self.seen != env.local.cuts.last_event()
+    }
+
+    /// Whether it should open a snapshot at the resume, since the next leader could not: followers may not have [named](mark)
+    /// the last change. A large cluster has elections before its driver has asked every range.
+    pub fn is_urgent(&self, env: &Env) -> bool {
+        env.local.cuts.is_on_probation || env.local.cuts.paused_ms() < self.written_ms + JUST_WRITTEN_MS
     }
 
     /// The leader must be able to log. Unless it `may_wait` for the disk, it can be blocked.

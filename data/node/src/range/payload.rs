@@ -63,7 +63,8 @@ impl Payload {
         let Logged::<InPlace> { meaning, clock_ms, once_ms, decision, claim, sender, write } =
             codec::decode(bytes)?;
         let sealed = write.open()?;
-        let (ticket, former, charter) = (Some(sealed.ticket()), sealed.former, write.charter);
+        let (ticket, former, stamp, charter) =
+            (Some(sealed.ticket()), sealed.former, sealed.stamp, write.charter);
         let job = match (decision, sealed.command) {
             (Decision::Abort, command) => Job::Abort(command),
             (Decision::Piece(piece), Command::Purge { span }) => {
@@ -78,18 +79,7 @@ impl Payload {
             (_, command) => Job::Write(command),
         };
         let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0 };
-        let work = Work {
-            job,
-            ticket,
-            meaning,
-            clock,
-            sender,
-            charter,
-            former,
-            stamp: sealed.stamp,
-            claim,
-            stated: None,
-        };
+        let work = Work { job, ticket, meaning, clock, sender, charter, former, stamp, claim, stated: None };
         Ok((Self::Work(work), Some(write)))
     }
 
@@ -122,21 +112,11 @@ impl Work {
             Job::Read(_, fingerprint, _) => read_claim(fingerprint),
             _ => claim(job.command(), reply, &written.effects),
         };
-        let (clock, Seal { sender, charter, former, .. }) =
-            (Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0 }, &seal);
-        let (sender, charter, former) = (*sender, *charter, *former);
-        Self {
-            stamp: matches!(job, Job::OpenBy(_)).then(Stamp::default),
-            job,
-            ticket,
-            meaning,
-            clock,
-            sender,
-            charter,
-            former,
-            claim,
-            stated: Some((written, seal).into()),
-        }
+        let clock = Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0 };
+        let Seal { sender, charter, former, .. } = seal;
+        let stamp = matches!(job, Job::OpenBy(_)).then(Stamp::default);
+        let stated = Some((written, seal).into());
+        Self { job, ticket, meaning, clock, sender, charter, former, stamp, claim, stated }
     }
 
     /// The rows that upkeep is about.

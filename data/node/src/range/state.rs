@@ -198,11 +198,7 @@ impl State {
 
     /// The open order in this node's own map, if it applies to the applied shape.
     pub fn open_order<'a>(&self, env: &'a Env) -> Option<(&'a Order, Stage)> {
-        let order = env
-            .chain
-            .map()
-            .order(self.range())
-            .filter(|_| !env.local.partners.is_namesake(self.range(), env.chain.map()))?;
+        let order = env.chain.map().order(self.range()).filter(|_| env.map_for(self.range()).is_some())?;
         Some((order, step::stage(self.shape(), order)?))
     }
 

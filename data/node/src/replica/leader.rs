@@ -51,7 +51,7 @@ pub struct Leader {
     pub disputes: Disputes,
     pub expiry: Box<Expiry>,
     pub ticker: Ticker,
-    opener: Opener,
+    pub opener: Opener,
     pub sweeper: Box<Sweeper>,
     leadership: Leadership,
     /// As the copy's comparison last said: a quorum of the others have got other results, or any has.
@@ -153,6 +153,7 @@ impl Leader {
             return self.log_read(copy, call, turn).map(Served::Write);
         }
         let Turn { env, store, out, .. } = turn;
+        self.opener.written_ms = env.now();
         let is_tag_full = self.splits.is_full(route, env) && changes_data;
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if let (Command::Snapshot(step), Attempt::Logged) = (&call.command, &attempt) {
@@ -177,7 +178,7 @@ impl Leader {
     }
 
     /// Before a step or a handover, since the next leader may not know that the range has not changed.
-    fn is_free_of_cuts(&mut self, copy: &mut State, turn: &mut Turn) -> bool {
+    pub fn is_free_of_cuts(&mut self, copy: &mut State, turn: &mut Turn) -> bool {
         if self.opener.is_due(turn.env)
             && copy.may_log_upkeep(turn.env)
             && let Err(error) = self.open_snapshots(copy, true, turn)

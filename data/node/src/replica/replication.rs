@@ -24,6 +24,8 @@ use crate::work::scheduler::Duty;
 struct Offered {
     is_author: bool,
     is_swamped: bool,
+    /// The range has committed them, so they can be applied a few at a time, if need be by a preview.
+    are_missed: bool,
 }
 
 impl Replica {
@@ -133,7 +135,7 @@ impl Replica {
             self.consents.note_request(env);
         }
         let (sits_out, is_swamped) = self.pressure(turn);
-        let offered = Offered { is_author: slice.after.term == term, is_swamped };
+        let offered = Offered { is_author: slice.after.term == term, is_swamped, are_missed: false };
         let (last, matched, mut rest) = (copy.raft.log().last(), copy.raft.matched(), None);
         let append = |raft: &mut Raft<_>, slice: &SliceView, check: &mut EntryCheck, out: &mut _| {
             let through = raft.append(sender, slice, |shape, entry| check.check(shape, entry), env, out);
@@ -162,7 +164,7 @@ impl Replica {
         if turn.env.sends_early() && self.rest.is_none() && !self.pressure(turn).1 {
             turn.out.has_news = true;
             self.consents.note_request(turn.env);
-            let (env, offered) = (turn.env, Offered { is_author: true, is_swamped: false });
+            let (env, offered) = (turn.env, Offered { is_author: true, ..Offered::default() });
             self.take_entries(sender, slice, offered, turn, |raft, slice, check, out| {
                 raft.append_early(sender, slice, |shape, entry| check.check(shape, entry), env, out)
             });
@@ -205,7 +207,8 @@ impl Replica {
         let log = self.state.raft.log();
         // Otherwise the two logs have parted already, and the slice does not follow from this one.
         if link_at(before).is_none_or(|link| log.holds_link(&link) || !log.holds(link.at)) {
-            self.take_entries(sender, &view, Offered::default(), turn, |raft, slice, check, out| {
+            let offered = Offered { are_missed: true, ..Offered::default() };
+            self.take_entries(sender, &view, offered, turn, |raft, slice, check, out| {
                 raft.take_committed(
                     sender,
                     &slice.to_slice(),
@@ -227,7 +230,7 @@ impl Replica {
         &mut self,
         (from, term): (Seat, Term),
         slice: &SliceView,
-        Offered { is_author, is_swamped }: Offered,
+        Offered { is_author, is_swamped, are_missed }: Offered,
         Turn { env, store, out, .. }: &mut Turn,
         take: impl FnOnce(&mut Raft<Verified>, &SliceView, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
@@ -236,7 +239,7 @@ impl Replica {
         let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
         let last = raft.log().last();
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
-        let may_commit = last.term == term && raft.following(*env).is_some();
+        let may_commit = are_missed || (last.term == term && raft.following(*env).is_some());
         let burden = self.hoard.burden((from.node, slice.commit), may_commit, *store, env);
         let is_new =
             |(index, (entry, _)): &(u64, (Entry<_>, _))| raft.log().term_at(*index) != Some(entry.term);

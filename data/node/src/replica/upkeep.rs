@@ -9,6 +9,7 @@ use super::copy::Replica;
 use super::scrubbing::Scrubbing;
 use super::turn::{Finished, Turn};
 use crate::action::Action;
+use crate::env::Env;
 use crate::range::tail::Tail;
 use crate::trust::clock;
 use crate::work::budget::Class;
@@ -57,6 +58,16 @@ impl Replica {
         true
     }
 
+    pub fn opens_early(&self, env: &Env) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.opener.is_urgent(env))
+    }
+
+    pub fn open_early(&mut self, turn: &mut Turn) {
+        if let Some(leader) = &mut self.leader {
+            leader.is_free_of_cuts(&mut self.state, turn);
+        }
+    }
+
     fn tick(&mut self, turn: &mut Turn) {
         let env = turn.env;
         self.seconds.tick(&mut self.state, env, turn.out);
@@ -69,7 +80,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
             leader.drive(&mut self.state, &mut self.consents, turn);
-            leader.is_outvoted = self.comparison.is_outvoted(&self.state, env);
+            leader.is_outvoted = self.comparison.should_give_way(&self.state, env);
             leader.is_comparing = self.comparison.is_suspicious();
             leader.give_way(&mut self.state, false, turn);
             leader.ticker.ask_if_due(&mut self.state, false, env, turn.out);

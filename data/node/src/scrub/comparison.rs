@@ -31,6 +31,8 @@ pub struct Comparison {
     /// The copies that have told it so as their leader, and whether it has passed that on to a later one.
     dissenters: Vec<ProcessId>,
     has_told: bool,
+    /// It has lost the lead once since they outvoted it.
+    has_given_way: bool,
     /// The comparisons that have followed each other closely, and when the next may begin.
     repeats: u32,
     rests_until: Millis,
@@ -60,7 +62,14 @@ impl Comparison {
 
     /// Whether a quorum of other voters have differed from it. They can answer together while the copies are compared.
     pub fn is_outvoted(&self, copy: &State, env: &Env) -> bool {
-        copy.latest().is_quorum(|node| node != env.me && self.dissenters.contains(&node))
+        // One that needs an image can answer nothing, and says only that its sources differ from each other.
+        let counts = |node| !copy.raft.leads() || copy.raft.is_follower_ready(node);
+        copy.latest().is_quorum(|node| node != env.me && self.dissenters.contains(&node) && counts(node))
+    }
+
+    /// Only once for one suspicion. Two outvoted copies would otherwise trade the lead, and neither end a comparison.
+    pub fn should_give_way(&self, copy: &State, env: &Env) -> bool {
+        !self.has_given_way && self.is_outvoted(copy, env)
     }
 
     pub fn is_suspicious(&self) -> bool {
@@ -105,9 +114,11 @@ impl Comparison {
     pub fn tick(&mut self, copy: &mut State, is_pulling: bool, env: &Env, out: &mut Actions) {
         if !self.is_suspicious() {
             self.dissenters.clear();
+            self.has_given_way = false;
         } else if let Some(leader) = copy.raft.following(env).filter(|_| self.is_outvoted(copy, env))
             && !std::mem::replace(&mut self.has_told, true)
         {
+            self.has_given_way = true;
             // Its successor then keeps the lead until it has compared the copies.
             out.send(leader, Body::Image(ImageNote::Differ));
         }

@@ -7,7 +7,7 @@
 use countersign_kv::locks::has_outcome;
 use countersign_types::command::Command;
 use countersign_types::disk::DiskError;
-use countersign_types::snapshot::{CutReply, CutRequest, MAX_OPEN, SnapshotId};
+use countersign_types::snapshot::{CutReply, CutRequest, MAX_OPEN, SnapshotId, slow_pause_factor};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Millis, Peer, RangeId};
 
@@ -42,7 +42,7 @@ impl Drain {
             self.attempts.push((id, Some(driver)));
             self.checked_ms = None;
             if self.pause.rest_ms(now_ms) == 0 {
-                self.pause.begin(now_ms);
+                self.pause.begin(slow_pause_factor(executor.env.local.cuts.members), now_ms);
             }
         }
         // From its hold on, a snapshot pauses all writes itself.

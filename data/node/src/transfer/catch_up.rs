@@ -135,7 +135,8 @@ impl CatchUp {
         let took_ms = self.question.take().map_or(0, |it| env.now() - it.since);
         self.wait_ms = (2 * took_ms).max(env.peers.patience(PULL_AGAIN_MS)).min(LONGEST_WAIT_MS);
         let (after, was_previewing) = (copy.raft.heard_commit(), self.is_previewing());
-        let is_previewed = was_previewing && self.preview.as_mut().is_some_and(|it| it.hash(&slice.view()));
+        let is_previewed =
+            was_previewing && self.preview.as_mut().is_some_and(|it| it.hash(&slice.view(), env));
         self.preview.take_if(|preview| preview.show(&mut copy.raft, env, out));
         if was_previewing && !is_previewed {
             return self.turn_to_next();

@@ -11,12 +11,14 @@ use countersign_raft::{Index, Link, Raft, SliceView};
 use countersign_types::order::Seat;
 
 use crate::action::Actions;
+use crate::burden;
 use crate::env::Env;
 use crate::limits::{MAX_PREVIEW_LINKS, PREVIEW_LINK_BYTES};
+use crate::range::payload::Payload;
 use crate::range::state::Verified;
 
 pub struct Preview {
-    /// It has hashed the entries through this one, and this many bytes of them since the last of the links.
+    /// It has hashed the entries through this one, and this weight of them since the last of the links.
     end: (Link, usize),
     links: VecDeque<Link>,
     /// The creditors whose claims it has yet to come to.
@@ -43,15 +45,18 @@ impl Preview {
     }
 
     /// Returns whether the slice has the next entry.
-    pub fn hash(&mut self, slice: &SliceView) -> bool {
+    pub fn hash(&mut self, slice: &SliceView, env: &Env) -> bool {
         let (before, mut bytes) = self.end;
         if slice.after.index > before.at.index {
             return false;
         }
         let rest = slice.following(before.at);
-        for (link, (_, encoded)) in rest.links(before.hash).skip(1).zip(rest.entries()) {
+        let most_bytes = burden::max_memory_bytes(env.chain.charter().rules);
+        for (link, (entry, encoded)) in rest.links(before.hash).skip(1).zip(rest.entries()) {
             self.reached.extend(self.sought.extract_if(.., |(_, claimed)| *claimed == link));
-            bytes += encoded.len();
+            // A short entry can stand for a purge or a large reply.
+            let weigh = |(payload, _)| burden::weight_and_work(&payload, encoded.len()).0;
+            bytes += Payload::read(entry.payload, most_bytes).map_or(PREVIEW_LINK_BYTES, weigh);
             if bytes >= PREVIEW_LINK_BYTES {
                 self.links.push_back(link);
                 bytes = 0;

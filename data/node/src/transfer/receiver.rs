@@ -207,11 +207,12 @@ impl Receiver {
         }
         let (from, piece) = self.fetch.early.remove(&number).filter(|_| self.cursor.is_some())?;
         let is_fit = piece.items.len() <= MAX_PIECE_BYTES
+            && (!self.is_streamed || piece.rest == Piece::place(self.manifest.hash, self.cursor.as_ref()?))
             && piece.summary.is_some() == (number == 0)
             && (piece.next.is_none() || piece.next > self.cursor);
         let is_true = match self.fetch.hashes.remove(&number) {
             _ if !is_fit => false,
-            Some((_, hash)) => piece.contents_hash() == hash,
+            Some((_, hash)) => Piece::link(piece.contents_hash(), piece.rest) == hash,
             None => Piece::link(piece.contents_hash(), piece.rest) == self.link,
         };
         if !is_true {

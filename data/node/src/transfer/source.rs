@@ -312,13 +312,15 @@ impl Source {
         };
         let (from, contents) = (from.clone(), image.contents.clone());
         let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link);
+        let place = (contents.is_streamed && number > 0).then(|| Piece::place(image.pieces[0].1, &from));
         // Growing the buffer of a full piece would copy it twice over.
         let capacity = if image.pieces.len() + image.starts.len() > 1 { contents.piece_bytes } else { 0 };
         image.reads += 1;
         let read = move |rows: &mut dyn Rows| {
             let (piece, _) = contents.read(rows, &from, Vec::with_capacity(capacity))?;
-            let rest = piece.next.as_ref().map(|_| rest.unwrap_or(Piece::STREAMED)).unwrap_or_default();
-            let hash = is_for_hash.then(|| piece.contents_hash());
+            let rest =
+                place.or(piece.next.as_ref().map(|_| rest.unwrap_or(Piece::STREAMED))).unwrap_or_default();
+            let hash = is_for_hash.then(|| Piece::link(piece.contents_hash(), rest));
             let items = if is_for_hash { Vec::new() } else { piece.items };
             Ok(Given(Box::new(Piece { nonce, number, rest, items, ..piece }), hash))
         };
@@ -329,7 +331,7 @@ impl Source {
     pub fn finish_piece(&mut self, asker: Seat, piece: &Piece) -> Option<Task<Given>> {
         self.finish_reading(asker, piece.nonce);
         let image = self.image(asker, piece.nonce)?;
-        if piece.rest == Piece::STREAMED {
+        if image.contents.is_streamed && piece.next.is_some() {
             image.starts.retain(|number, _| number.abs_diff(piece.number) as usize <= PULLED_AT_ONCE);
             image.starts.extend(piece.number.checked_add(1).zip(piece.next.clone()));
         }

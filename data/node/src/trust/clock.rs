@@ -11,7 +11,7 @@ use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Body, Summary};
 use countersign_types::{Millis, ProcessId, Signature};
 
-use super::signers::{self, Flaw, is_signed};
+use super::signers::{self, Flaw};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -210,9 +210,7 @@ impl Ticker {
             return;
         }
         self.asked_at = Some(env.now());
-        for &voter in copy.shape().voters.iter().filter(|voter| voter.node != env.me) {
-            out.send(voter, Body::AskElapsed(Box::new(elapsed)));
-        }
+        signers::ask(copy.shape(), &Body::AskElapsed(elapsed.into()), env, out);
     }
 
     /// For the entry that has just been logged.
@@ -229,14 +227,11 @@ impl Ticker {
         env: &Env,
         out: &mut Actions,
     ) {
-        let theirs = (from.node, signature);
         if copy.may_log_upkeep(env)
-            && from.node != env.me
             && common(copy, elapsed, env) == Some(elapsed)
-            && is_signed(copy.shape(), elapsed, theirs, env)
+            && let Some(both) = signers::countersign(copy.shape(), elapsed, (from.node, signature), env)
         {
-            let own = (env.me, env.chain.identity().sign(elapsed).signature);
-            let tick = entry(elapsed, Some([own, theirs]), env);
+            let tick = entry(elapsed, Some(both), env);
             let may_leap = self.renewed_at < self.ticked_at
                 && within_snapshots(&copy.summary, elapsed.by_ms) < elapsed.by_ms;
             self.ticked_at =

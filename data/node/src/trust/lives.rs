@@ -58,16 +58,15 @@ pub fn outlived(copy: &State, env: &Env) -> Outlived {
     Outlived { range: copy.range(), version: copy.shape().version, before_ms }
 }
 
-fn signature(copy: &State, asked: Outlived, env: &Env) -> Option<Signature> {
+fn agrees(copy: &State, asked: Outlived, env: &Env) -> bool {
     let own = outlived(copy, env);
-    let agrees = Outlived { before_ms: own.before_ms.min(asked.before_ms), ..own } == asked;
-    agrees.then(|| env.chain.identity().sign(asked).signature)
+    Outlived { before_ms: own.before_ms.min(asked.before_ms), ..own } == asked
 }
 
 /// A follower's part.
 pub fn sign(copy: &State, leader: Seat, asked: Outlived, env: &Env, out: &mut Actions) {
-    if let Some(signature) = signature(copy, asked, env) {
-        out.send(leader, Body::Outlived((asked, signature).into()));
+    if agrees(copy, asked, env) {
+        out.send(leader, Body::Outlived((asked, env.chain.identity().sign(asked).signature).into()));
     }
 }
 
@@ -78,9 +77,11 @@ pub fn countersign(
     theirs: (ProcessId, Signature),
     env: &Env,
 ) -> Option<Permit> {
-    let is_sound = theirs.0 != env.me && signers::is_signed(copy.shape(), outlived, theirs, env);
-    let own = (env.me, is_sound.then(|| signature(copy, outlived, env))??);
-    Some(Permit { outlived, charter: env.chain.charter().number, signatures: [own, theirs] })
+    if !agrees(copy, outlived, env) {
+        return None;
+    }
+    let signatures = signers::countersign(copy.shape(), outlived, theirs, env)?;
+    Some(Permit { outlived, charter: env.chain.charter().number, signatures })
 }
 
 /// Checks an entry for a range of this shape, if it deletes ids.

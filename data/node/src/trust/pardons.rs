@@ -58,14 +58,14 @@ impl Pardons {
     }
 }
 
-/// The copies that owe entries which they cannot get, as of the last heartbeat.
+/// The copies that owe entries which they cannot get or cannot keep, as of the last heartbeat.
 #[derive(Default)]
 pub struct Owing(BTreeMap<RangeId, Wait>);
 
 #[derive(Clone, Copy)]
 struct Wait {
     commit: Index,
-    /// How long the node had been running when the copy got stuck there.
+    /// How long the node had been running when the copy got stuck.
     since_ms: Millis,
 }
 
@@ -73,9 +73,18 @@ impl Owing {
     pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env) {
         let (raft, range) = (&replica.state.raft, replica.state.range());
         // Any other may still get them from its leader, or in an image.
-        if raft.is_yielding() {
-            let new = Wait { commit: raft.commit().index, since_ms: env.now() - env.local.started_at };
-            self.0.insert(range, *last.0.get(&range).filter(|it| it.commit == new.commit).unwrap_or(&new));
+        if raft.is_yielding() || raft.cannot_take_best_log() {
+            let (commit, leader) = (raft.commit().index, raft.known_leader().map(|seat| seat.node));
+            // Applying its leader's entries brings it no nearer to a debt that only another copy claims.
+            let has_gained = |earlier: &Wait| {
+                earlier.commit != commit && raft.creditors().any(|node| Some(node) == leader)
+            };
+            let since_ms = last
+                .0
+                .get(&range)
+                .filter(|it| !has_gained(it))
+                .map_or(env.now() - env.local.started_at, |it| it.since_ms);
+            self.0.insert(range, Wait { commit, since_ms });
         }
     }
 

@@ -4,8 +4,10 @@ use countersign_rules::step;
 use countersign_types::charter::Endorsed;
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Change, Consent, Shape};
+use countersign_types::wire::replica::Body;
 use countersign_types::{ProcessId, PublicKey, Signable, Signature, Signed};
 
+use crate::action::Actions;
 use crate::env::Env;
 
 /// Why a copy cannot take an entry by itself.
@@ -37,9 +39,22 @@ fn has_signed<T: Signable>(value: &T, by: (ProcessId, Signature), oldest: Option
     keys(by.0, oldest, env).any(|key| key.verifies(&env.chain.identity().cluster, value, &by.1))
 }
 
-/// For a leader, which logs nothing that is about to lapse.
-pub fn is_signed<T: Signable>(shape: &Shape, value: T, by: (ProcessId, Signature), env: &Env) -> bool {
-    shape.has_voter(by.0) && has_signed(&value, by, None, env)
+/// The leader asks the other voters to sign something. One answer is enough for [`countersign`].
+pub fn ask(shape: &Shape, question: &Body, env: &Env, out: &mut Actions) {
+    for &voter in shape.voters.iter().filter(|voter| voter.node != env.me) {
+        out.send(voter, question.clone());
+    }
+}
+
+/// The leader adds its signature to another voter's. That must be by today's key, so that it logs nothing about to lapse.
+pub fn countersign<T: Signable>(
+    shape: &Shape,
+    value: T,
+    theirs: (ProcessId, Signature),
+    env: &Env,
+) -> Option<[(ProcessId, Signature); 2]> {
+    let is_sound = theirs.0 != env.me && shape.has_voter(theirs.0) && has_signed(&value, theirs, None, env);
+    is_sound.then(|| [(env.me, env.chain.identity().sign(value).signature), theirs])
 }
 
 /// Checks two voters' signatures, in an entry that names this `charter`.

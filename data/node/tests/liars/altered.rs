@@ -9,15 +9,20 @@ fn append(rig: &mut Rig, (term, commit): (Term, u64), entries: Vec<Entry>) -> Ve
 
 #[test]
 fn an_entry_whose_term_is_altered_does_not_pass_for_an_older_one() {
-    let mut rig = Rig::with_data();
-    rig.is_seconded = false;
-    append(&mut rig, (1, 1), vec![Entry::new(Position { term: 1, index: 2 }, Default::default())]);
-    let sound = Entry::new(Position { term: 3, index: 2 }, Default::default());
-    append(&mut rig, (3, 2), vec![Entry { term: 1, ..sound.clone() }]);
-    assert_eq!(rig.copy().applied.index, 1);
-    // The first time, it must be released from its promise of the older entry.
-    (0..2).for_each(|_| drop(append(&mut rig, (3, 2), vec![sound.clone()])));
-    assert_eq!(rig.copy().applied, Position { term: 3, index: 2 });
+    // An earlier release's entries have no hash that would tell the two apart.
+    for rules in [RulesVersion::V4, RulesVersion::V5] {
+        let mut rig = Rig::founded_under(rules);
+        rig.is_seconded = false;
+        append(&mut rig, (1, 1), vec![Entry::new(Position { term: 1, index: 2 }, Default::default())]);
+        let sound = Entry::new(Position { term: 3, index: 2 }, Default::default());
+        // The first time, it must be released from its promise of the older entry.
+        for _ in 0..2 {
+            append(&mut rig, (3, 2), vec![Entry { term: 1, ..sound.clone() }]);
+            assert_eq!(rig.copy().applied.index, 1);
+        }
+        (0..2).for_each(|_| drop(append(&mut rig, (3, 2), vec![sound.clone()])));
+        assert_eq!(rig.copy().applied, Position { term: 3, index: 2 });
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! The leader logs what no router sent, or what one sent before.
 
 use countersign_types::codec;
-use countersign_types::command::{Command, Op, Write};
+use countersign_types::command::{self, Command, Condition, Op, Write};
 use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
 use countersign_types::transaction::{Ask, Lock, Name, TagStep};
 use countersign_types::wire::client::Fingerprint;
+use countersign_types::wire::history;
+use countersign_types::wire::raft::Link;
 use countersign_types::wire::replica::ForgottenWrite;
 use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push_tag};
 
@@ -215,6 +217,25 @@ fn a_renumbered_write_waits_for_the_entry_that_forgets_its_old_number() {
     }
 }
 
+/// No one lies here either. An earlier release forgot the whole session, and so ran the write. This one forgets only the
+/// older half, so the write could still run under its old number.
+#[test]
+fn a_renumbered_write_runs_if_the_release_that_logged_it_had_forgotten_its_old_number() {
+    for (rules, runs) in [(RulesVersion::V4, true), (RulesVersion::V5, false)] {
+        let mut rig = Rig::founded_under(rules);
+        let (condition, answer) = (Condition::Absent, command::Answer::Previous);
+        let peek = Command::One(Write::Set { key: "k".into(), value: "".into(), condition, answer }.into());
+        let large = Reply::One(Value::Bytes(vec![0; 1 << 20].into()));
+        for number in 100..116 {
+            let entry = sealed(&rig, Ticket { number, ..TICKET }, peek.clone(), (&large, &[]));
+            assert!(rig.log(&Action::Sealed(entry.into())));
+        }
+        let renumbered = counted(&rig, Ticket { session: 8, number: 200, floor: 0 }, Some((114, 114)), 1);
+        assert_eq!(rig.log(&renumbered), runs);
+        assert!(rig.log(&counted(&rig, Ticket { number: 300, ..TICKET }, None, 1 + i64::from(runs))));
+    }
+}
+
 #[test]
 fn a_write_does_not_run_again_under_a_new_number() {
     let mut rig = Rig::with_data();
@@ -246,6 +267,27 @@ fn a_copy_disclaims_only_a_forgotten_write_that_it_is_sure_not_to_have_run() {
     assert!(!disclaims(&mut rig, TICKET.number, b"n"), "it has run");
     assert!(disclaims(&mut rig, TICKET.number - 1, b"n") && disclaims(&mut rig, TICKET.number + 1, b"n"));
     assert!(!disclaims(&mut rig, TICKET.number + 1, b"x"), "it may have run in another range");
+}
+
+/// No one lies here. The leader has applied the entry that forgets the write before this copy knows it to be committed.
+#[test]
+fn a_disclaimer_waits_for_the_entry_that_forgets_its_write() {
+    let mut rig = Rig::with_data();
+    let (after, sender) = (rig.copy().last, rig.genesis.charter.by_name("r0").unwrap());
+    let forgets = counted(&rig, Ticket { number: 200, floor: 150, ..TICKET }, None, 1).to_payload();
+    let disclaim: Action =
+        Action::Disclaim(ForgottenWrite { sender, ticket: TICKET, key: "n".into() }.into());
+    let entries = [(1, forgets), (2, disclaim.to_payload())]
+        .map(|(place, payload)| Entry::new(Position { index: after.index + place, ..after }, payload.into()));
+    let mut sent = Vec::new();
+    for commit in [after.index, after.index + 1] {
+        let slice = Slice { after, entries: entries.to_vec().into(), commit, held: 0, oldest: true };
+        sent.extend(rig.tell(rig.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]));
+        sent.extend(rig.turn(|_, _, _| {}));
+    }
+    let disclaims =
+        |body| matches!(body, Body::Matched(it) if it.confirmations().any(|it| it.0 == after.index + 2));
+    assert!(bodies(sent).into_iter().any(disclaims));
 }
 
 /// It would find the key absent.
@@ -344,4 +386,49 @@ fn a_copy_keeps_a_write_from_before_its_restart_that_it_drops_for_another_histor
     assert_eq!(rig.copy().last.index, 1);
     let kept = rig.disk.contents(Space::Kept);
     assert!(kept.values().any(|row| row.windows(7).any(|it| it == b"dropped")), "the write is not kept");
+}
+
+/// The copy's wait over a false claim ends as a write comes early, so it takes that write and drops it in one call.
+#[test]
+fn a_write_that_is_dropped_as_it_comes_is_not_applied_in_the_place_of_an_earlier_entry() {
+    let mut rig = Rig::with_data();
+    let (leader, after) = (rig.shape.voters[1], rig.copy().last);
+    let slice = |after: Position, term, payload: Vec<u8>, commit| {
+        let entries = vec![Entry::new(Position { term, index: after.index + 1 }, payload.into())].into();
+        Slice { after, entries, commit, held: 0, oldest: true }
+    };
+    let tell_unanswered = |rig: &mut Rig, message| {
+        let (notes, mut out) = (rig.notes(leader, 1, [Body::Raft(message)]), Outbox::default());
+        rig.node.handle_message(rig.now, leader.node.into(), notes.into(), &mut out);
+        rig.node.flush(rig.now, &mut out).unwrap();
+    };
+    tell_unanswered(&mut rig, RaftMessage::Append(slice(after, 1, Vec::new(), 1)));
+    let empty = rig.copy().last;
+    let claim = Claim { passed: Link { at: empty, ..Link::default() }, ..Claim::default() };
+    let ask = history::Ask { nonce: 1, claim, would_drop: None, to_witness: 0 };
+    tell_unanswered(&mut rig, RaftMessage::Ask(ask.into()));
+    rig.now.steady_ms += 1_100;
+    let write = counted(&rig, TICKET, None, 1).to_payload();
+    tell_unanswered(&mut rig, RaftMessage::Early(slice(empty, 1, write, 2)));
+    assert_eq!((rig.copy().term, rig.copy().last), (2, empty));
+
+    for _ in 0..3 {
+        rig.tell(leader, 3, [Body::Raft(RaftMessage::Append(slice(empty, 3, Vec::new(), 3)))]);
+        (0..12).for_each(|_| drop(tick(&mut rig)));
+    }
+    assert_eq!((rig.copy().applied.index, rig.disk.contents(Space::Data).get(&b"n"[..])), (3, None));
+}
+
+#[test]
+fn a_node_that_has_no_seat_in_the_range_cannot_lead_it() {
+    let mut rig = Rig::with_data();
+    let node = rig.genesis.charter.with_role(Role::Node).find(|&node| !rig.shape.has_voter(node)).unwrap();
+    let after = rig.copy().last;
+    let entries = vec![Entry::new(Position { term: 2, index: after.index + 1 }, Default::default())].into();
+    let append = Body::Raft(RaftMessage::Append(Slice { after, entries, commit: 2, held: 0, oldest: true }));
+    let voter = rig.shape.voters[2];
+    rig.tell(Seat { node, ..voter }, 2, [append.clone()]);
+    assert_eq!((rig.copy().term, rig.copy().last), (1, after));
+    rig.tell(voter, 2, [append]);
+    assert_eq!(rig.copy().last.term, 2);
 }

@@ -12,7 +12,7 @@ mod watches;
 
 use std::sync::Arc;
 
-use countersign_chain::{Ledger, Lineage, Start};
+use countersign_chain::{Ledger, Start};
 use countersign_memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, Options};
 use countersign_testbed::{self as testbed, Testbed};
@@ -34,7 +34,7 @@ use countersign_types::wire::image::{Hold, ImageNote};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
 use countersign_types::wire::replica::{Action, Body, Cursor, Job, Note, ReplicaMessage, Run, Written};
 use countersign_types::{
-    CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role, Signature,
+    CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role, RulesVersion, Signature,
 };
 
 const RANGE: RangeId = RangeId(0);
@@ -51,20 +51,9 @@ struct Rig {
 }
 
 fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> Node {
-    let (identity, charter) = (Testbed::from_genesis(genesis).identity(id), genesis.charter.clone().into());
-    let disks = Disks {
-        wal: Box::new(disk.wal()),
-        store: Box::new(disk.store()),
-        files: Box::new(disk.files()),
-        page: None,
-    };
-    Node::open(
-        Start { identity, genesis: genesis.clone(), charter, lineage: Lineage::new(genesis).into(), seed: 1 },
-        disks,
-        Options::default(),
-        now,
-    )
-    .unwrap()
+    let start = Start::at_genesis(Testbed::from_genesis(genesis).identity(id), genesis, 1);
+    Node::open(start, Disks { page: None, ..countersign_roles::disks(disk) }, Options::default(), now)
+        .unwrap()
 }
 
 fn tick(rig: &mut Rig) -> Vec<Message> {
@@ -160,6 +149,12 @@ impl Rig {
         Self::following(Self::new())
     }
 
+    fn founded_under(rules: RulesVersion) -> Self {
+        let mut genesis = Genesis::clone(&Self::new().genesis);
+        genesis.charter.rules = rules;
+        Self::following(Self::on(genesis))
+    }
+
     fn recover(&mut self) {
         let (nonce, shape) = (self.await_question(), self.shape.clone());
         for &voter in &shape.voters[1..] {
@@ -228,17 +223,18 @@ impl Rig {
     }
 
     fn tell(&mut self, from: Seat, term: Term, bodies: impl IntoIterator<Item = Body>) -> Vec<Message> {
+        self.send(from.node, self.notes(from, term, bodies))
+    }
+
+    fn notes(&self, from: Seat, term: Term, bodies: impl IntoIterator<Item = Body>) -> ReplicaMessage {
         let note = |body| Note { range: RANGE, from: from.copy, to: self.shape.voters[0].copy, term, body };
         let notes = bodies.into_iter().map(note).collect();
-        self.send(
-            from.node,
-            ReplicaMessage::Notes {
-                head: self.node.chain().head(),
-                starts: Between::default(),
-                notes,
-                beat: Default::default(),
-            },
-        )
+        ReplicaMessage::Notes {
+            head: self.node.chain().head(),
+            starts: Between::default(),
+            notes,
+            beat: Default::default(),
+        }
     }
 
     fn hear(&mut self, node: ProcessId, nonce: u64) {

@@ -284,3 +284,31 @@ fn a_copy_that_has_missed_its_verdict_gives_no_consent_that_counts_however_late(
     cluster.settle();
     assert!(!cluster.voters().contains(&drained));
 }
+
+#[test]
+fn two_outvoted_voters_of_five_do_not_trade_the_lead() {
+    for delay_ms in (0..600).step_by(60) {
+        let mut cluster = Cluster::new(5, 1);
+        cluster.amend(|charter| charter.limits.copies = 5);
+        cluster.run_until("the range had five voters", |it| it.map().voters(FIRST).len() == 5);
+        cluster.settle();
+        cluster.run(10_000);
+        let voters = Vec::from_iter(cluster.map().shape(FIRST).unwrap().succession());
+        let [leader, successor, _, behind @ ..] = <[_; 5]>::try_from(voters).unwrap();
+        cluster.write("k");
+        cluster.lose(move |sent| behind.iter().any(|&node| sent.touches(node)));
+        cluster.outrun_the_logs("a");
+        cluster.run(delay_ms);
+        cluster.disk(successor).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+        cluster.submit(1, Op::Get { key: bytes("k") });
+        cluster.lose(move |sent| has_manifest(sent, leader));
+        cluster.run(20_000);
+        cluster.heal();
+        cluster.run(30_000);
+
+        let term = cluster.copy(leader, FIRST).unwrap().term;
+        cluster.run(10_000);
+        assert_eq!(cluster.copy(leader, FIRST).unwrap().term, term, "after a delay of {delay_ms} ms");
+        cluster.assert_holds("k");
+    }
+}

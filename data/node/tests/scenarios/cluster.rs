@@ -4,12 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use countersign_approver::Approver;
-use countersign_chain::{Lineage, Start};
-use countersign_coordinator::Coordinator;
+use countersign_chain::Start;
 use countersign_dispatcher::Dispatcher;
 use countersign_memory::MemoryDisk;
-use countersign_node::{CopyView, Disks, Node, OpenError, Options};
+use countersign_node::{CopyView, Node, OpenError, Options};
+use countersign_roles::{self as roles, Program};
 use countersign_router::{Failure, Router};
 use countersign_rules::{Entry, Map, OperatorSplit, Unpin};
 use countersign_testbed::{self as testbed, Testbed};
@@ -51,24 +50,6 @@ pub struct Sent {
 impl Sent {
     pub fn touches(&self, process: ProcessId) -> bool {
         self.from.id == process || self.to == process
-    }
-}
-
-enum Program {
-    Node(Box<Node>),
-    Approver(Box<Approver>),
-    Coordinator(Box<Coordinator>),
-    Router(Box<Dispatcher>),
-}
-
-impl Program {
-    fn machine(&mut self) -> &mut dyn Machine {
-        match self {
-            Self::Node(node) => &mut **node,
-            Self::Approver(approver) => &mut **approver,
-            Self::Coordinator(coordinator) => &mut **coordinator,
-            Self::Router(router) => &mut **router,
-        }
     }
 }
 
@@ -188,33 +169,17 @@ impl Cluster {
     }
 
     pub fn try_start(&mut self, id: ProcessId) -> Result<(), OpenError> {
-        let (disk, now, charter) = (self.disk(id), self.now, Arc::new(self.genesis.charter.clone()));
-        let (identity, genesis, files) =
-            (self.keys.identity(id), self.genesis.clone(), Box::new(disk.files()));
-        let lineage = Lineage::new(&genesis).into();
-        let start = Start { identity, genesis, charter, lineage, seed: now.steady_ms + u64::from(id.0) };
-        let program = match self.genesis.charter.role(id) {
-            Some(Role::Node) => {
-                let page = Some(Box::new(disk.page()) as _);
-                let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files, page };
-                let mut options = Options {
-                    log_bytes: self.log_bytes,
-                    missed_bytes: self.missed_bytes,
-                    early_members: if self.sends_early { u64::MAX } else { 0 },
-                    ..Options::default()
-                };
-                options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);
-                Program::Node(Node::open(start, disks, options, now)?.into())
-            }
-            Some(Role::Approver) => Program::Approver(Approver::open(start, files, now).unwrap().into()),
-            Some(Role::Coordinator) => Program::Coordinator(Coordinator::open(start, files).unwrap().into()),
-            Some(Role::Router) => {
-                let seed = start.seed;
-                Program::Router(Dispatcher::new(Router::open(start, files, now).unwrap(), seed).into())
-            }
-            _ => return Ok(()),
+        let start = Start::at_genesis(self.keys.identity(id), &self.genesis, self.now_ms() + u64::from(id.0));
+        let mut options = Options {
+            log_bytes: self.log_bytes,
+            missed_bytes: self.missed_bytes,
+            early_members: if self.sends_early { u64::MAX } else { 0 },
+            ..Options::default()
         };
-        self.running.insert(id, program);
+        options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);
+        let program = Program::open(start, roles::disks(self.disk(id)), options, self.now)
+            .map_err(|error| *error.downcast::<OpenError>().expect("only a node refuses to start"))?;
+        self.running.extend(program.map(|program| (id, program)));
         Ok(())
     }
 
@@ -302,6 +267,17 @@ impl Cluster {
     /// Messages that were sent long ago arrive now, whatever is being lost.
     pub fn deliver_again(&mut self, messages: &[Sent]) {
         messages.iter().for_each(|sent| self.deliver(sent.clone()));
+    }
+
+    /// In the turn in which the message arrives, before its flush.
+    pub fn rows_touched_by(&mut self, Sent { from, to, message }: Sent) -> usize {
+        let (disk, mut rows) = (self.disk(to).clone(), 0);
+        disk.take_work();
+        self.turn(to, |machine, now, out| {
+            machine.handle_message(now, from, message, out);
+            rows = disk.take_work().rows;
+        });
+        rows
     }
 
     pub fn run(&mut self, duration_ms: Millis) {
@@ -395,10 +371,8 @@ impl Cluster {
         out.messages.into_iter().for_each(|(to, message)| self.send(Sent { from, to: to.id, message }));
     }
 
-    /// A process that only dials is known to others as a guest.
     fn peer(&self, id: ProcessId) -> Peer {
-        let listens = matches!(self.genesis.charter.role(id), Some(Role::Node | Role::Approver));
-        Peer { id, guest: (!listens).into() }
+        roles::peer(id, self.genesis.charter.members[usize::from(id.0)].role, 1)
     }
 
     fn send(&mut self, mut sent: Sent) {
@@ -436,9 +410,13 @@ impl Cluster {
         if let Program::Node(node) = self.running.get(&node)? { Some(node) } else { None }
     }
 
-    pub fn sessions(&mut self, node: ProcessId) -> &mut Sessions {
+    pub fn node_mut(&mut self, node: ProcessId) -> &mut Node {
         let Some(Program::Node(node)) = self.running.get_mut(&node) else { panic!("the node is down") };
-        node.sessions_mut(FIRST).expect("it has a copy")
+        node
+    }
+
+    pub fn sessions(&mut self, node: ProcessId) -> &mut Sessions {
+        self.node_mut(node).sessions_mut(FIRST).expect("it has a copy")
     }
 
     pub fn copy(&self, node: ProcessId, range: RangeId) -> Option<CopyView<'_>> {

@@ -2,42 +2,87 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countersign_types::command::{Command, Op};
+use countersign_testbed as testbed;
+use countersign_types::command::{Command, Op, Reply};
 use countersign_types::machine::TICK_MS;
+use countersign_types::report::Kind;
+use countersign_types::snapshot::{Manage, Managed};
 use countersign_types::{Bytes, Millis, ProcessId, Role};
 
-use crate::cluster::{Cluster, Sent};
+use crate::altered::bodies;
+use crate::cluster::{Cluster, Sent, bytes};
+use crate::laggards::hands_over;
 
 const NODES: usize = 24;
 const NODE: ProcessId = ProcessId(12);
+const LOST: ProcessId = ProcessId(17);
+const LOSS_MS: Millis = 10_000;
+
+/// The messages that wait on some nodes' links.
+pub struct Queues {
+    nodes: Vec<ProcessId>,
+    links: BTreeMap<(ProcessId, ProcessId), VecDeque<(Millis, Sent)>>,
+}
+
+impl Queues {
+    pub fn around(node: ProcessId) -> Self {
+        Self::around_all(&[node])
+    }
+
+    pub fn around_all(nodes: &[ProcessId]) -> Self {
+        Self { nodes: nodes.into(), links: BTreeMap::new() }
+    }
+
+    /// Queues the nodes' messages that the cluster has lost, and delivers those that are due.
+    pub fn pass_on(&mut self, cluster: &mut Cluster, delay_ms: impl Fn(&Cluster, ProcessId, bool) -> Millis) {
+        let (nodes, now) = (&self.nodes, cluster.now_ms());
+        for sent in std::mem::take(&mut cluster.lost) {
+            let Some(&node) = nodes.iter().find(|&&node| sent.touches(node)) else { continue };
+            let other = if sent.to == node { sent.from.id } else { sent.to };
+            let due = now + delay_ms(cluster, other, sent.to == node);
+            self.links.entry((sent.from.id, sent.to)).or_default().push_back((due, sent));
+        }
+        for link in self.links.values_mut() {
+            while let Some((_, sent)) = link.pop_front_if(|(due, _)| *due <= now) {
+                cluster.deliver_again(&[sent]);
+            }
+        }
+    }
+}
 
 /// When each request that failed was sent, in 20 s of reads and writes to the node's ranges. `delay_ms` is given the
 /// other end of a link, whether the message goes to the node, and the time.
 fn failures(delay_ms: impl Fn(&Cluster, ProcessId, bool, Millis) -> Millis) -> Vec<Millis> {
+    failures_beside(None, delay_ms)
+}
+
+/// The same, if this other node loses its power half way.
+fn failures_beside(
+    lost: Option<ProcessId>,
+    delay_ms: impl Fn(&Cluster, ProcessId, bool, Millis) -> Millis,
+) -> Vec<Millis> {
     let mut cluster = Cluster::new(NODES, 20 * NODES);
+    if lost.is_some() {
+        // With the usual short logs, the slow node would soon need images.
+        cluster.log_bytes = 1 << 20;
+        cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.restart(node));
+        cluster.run(5_000);
+    }
     cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
     let starts = cluster.node(NODE).unwrap().copies().map(|copy| &copy.shape.span.start[..]);
     let keys = Vec::from_iter(starts.map(|start| Bytes::from([start, b"k"].concat())));
-    let mut links = BTreeMap::<_, VecDeque<(Millis, Sent)>>::new();
+    let mut queues = Queues::around(NODE);
     let (mut turns, mut failed) = (0.., Vec::new());
     cluster.lose(|sent| sent.touches(NODE));
     for now in (0..20_000).step_by(TICK_MS as usize) {
+        lost.iter().filter(|_| now == LOSS_MS).for_each(|&node| cluster.lose_power(node));
         for turn in turns.by_ref().take(4) {
             let (key, writes) = (keys[turn % keys.len()].clone(), (turn + turn / keys.len()) % 5 == 0);
             let op = if writes { Op::Set { value: key.clone(), key } } else { Op::Get { key } };
             cluster.submit_tagged(0, now, Command::One(op));
         }
         cluster.run(TICK_MS);
-        for sent in std::mem::take(&mut cluster.lost) {
-            let other = if sent.to == NODE { sent.from.id } else { sent.to };
-            let due = now + delay_ms(&cluster, other, sent.to == NODE, now);
-            links.entry((sent.from.id, sent.to)).or_default().push_back((due, sent));
-        }
-        for link in links.values_mut() {
-            while let Some((_, sent)) = link.pop_front_if(|(due, _)| *due <= now) {
-                cluster.deliver_again(&[sent]);
-            }
-        }
+        queues.pass_on(&mut cluster, |it, other, is_inward| delay_ms(it, other, is_inward, now));
         let clock = cluster.now;
         while let Some((sent_ms, result)) = cluster.dispatcher(0).poll_done(clock) {
             failed.extend(result.is_err().then_some(sent_ms));
@@ -75,4 +120,64 @@ fn no_request_fails_if_each_link_brings_a_node_its_messages_in_bursts_seconds_ap
         if is_inward { period_ms - (now + 311 * Millis::from(other.0)) % period_ms } else { 0 }
     });
     assert_eq!(failed, [0; 0]);
+}
+
+/// The node's round trips take this long, and the ranges that it shares with the lost node need it.
+fn failures_beside_a_loss(round_trip_ms: Millis) -> Vec<Millis> {
+    failures_beside(Some(LOST), |_, _, _, now| (now / 3).min(round_trip_ms / 2))
+}
+
+#[test]
+fn no_request_fails_if_one_voter_is_lost_and_another_is_slow() {
+    assert_eq!(failures_beside_a_loss(300), [0; 0]);
+}
+
+/// A failover takes about seven of those round trips, which is more than a request may wait.
+#[test]
+fn ranges_soon_serve_again_even_if_that_voter_takes_a_second() {
+    let failed = failures_beside_a_loss(1_000);
+    assert!(failed.iter().all(|&sent_ms| sent_ms < LOSS_MS + 5_000), "{failed:?}");
+}
+
+#[test]
+fn a_leader_is_accused_of_a_false_stall_only_if_the_learner_is_prompt() {
+    let is_accused = |delay_ms| {
+        let mut cluster = Cluster::new(4, 1);
+        let learner = cluster.spare();
+        let is_data = move |sent: &Sent| sent.to == learner && !bodies(sent).is_empty();
+        cluster
+            .lose(move |sent| is_data(sent) || hands_over(sent) || (delay_ms > 0 && sent.touches(learner)));
+        cluster.drain(cluster.voters()[2]);
+        let mut queues = Queues::around(learner);
+        for _ in 0..30_000 / TICK_MS {
+            cluster.run(TICK_MS);
+            cluster.lost.retain(|sent| !is_data(sent));
+            queues.pass_on(&mut cluster, |_, _, _| delay_ms);
+        }
+        cluster.reported.contains(&Kind::StallDisputed)
+    };
+    assert_eq!([0, 150].map(is_accused), [true, false]);
+}
+
+#[test]
+fn a_large_cluster_makes_a_snapshot_under_writes_although_one_node_is_late() {
+    let mut genesis = testbed::genesis(3, 3, 3);
+    let routers = (2..130).map(|number| testbed::member(format!("r{number}"), Role::Router, String::new()));
+    genesis.charter.members.extend(routers);
+    let mut cluster = Cluster::found(genesis, 0);
+    let (late, router) = (cluster.voters()[2], cluster.with_role(Role::Router)[0]);
+    cluster.set("a", "before");
+    cluster.lose(move |sent| sent.touches(late) && sent.touches(router));
+    let create = Manage::Create { life_ms: 60_000, owner: Default::default() };
+    cluster.submit_command(0, Command::Snapshots(create.into()));
+    let mut queues = Queues::around(late);
+    let reply = loop {
+        cluster.submit(1, Op::Set { key: bytes("a"), value: cluster.now_ms().to_string().into() });
+        cluster.run(TICK_MS);
+        queues.pass_on(&mut cluster, |_, _, _| 120);
+        if let Some(reply) = cluster.poll_result(0) {
+            break reply;
+        }
+    };
+    assert!(matches!(&reply, Ok(Reply::Snapshots(it)) if matches!(**it, Managed::Created(..))), "{reply:?}");
 }

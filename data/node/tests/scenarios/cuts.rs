@@ -289,6 +289,27 @@ fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_v
 }
 
 #[test]
+fn nodes_forget_a_lost_attempt_at_once_although_some_ranges_are_silent() {
+    let mut cluster = Cluster::new(3, 30);
+    let silent = cluster.voters()[0];
+    let is_forget = |sent: &Sent| {
+        matches!(sent.message, Message::Client(ClientMessage::CutRequest(_, CutRequest::Forget)))
+    };
+    cluster.lose(move |sent| match sent.message {
+        Message::Client(ClientMessage::CutRequest(_, CutRequest::Resume { .. })) => true,
+        Message::Client(ClientMessage::Writes { .. }) => sent.to == silent,
+        _ => is_forget(sent),
+    });
+    let create = Manage::Create { life_ms: 60_000, owner: Owner::default() };
+    cluster.submit_command(0, Command::Snapshots(create.into()));
+    for _ in 0..1_000 / TICK_MS {
+        assert_eq!(cluster.poll_result(0), None);
+        cluster.run(TICK_MS);
+    }
+    assert_eq!(cluster.lost.iter().filter(|sent| is_forget(sent)).count(), 3);
+}
+
+#[test]
 fn a_backups_snapshot_of_more_ranges_than_are_sorted_at_once_names_each_key_once() {
     let mut cluster = Cluster::new(3, 17_000);
     let create = Manage::Create { life_ms: LEASE_MS, owner: Owner::BACKUP };

@@ -368,3 +368,23 @@ fn the_only_two_holders_among_five_voters_can_still_dispute_a_row() {
         assert!(!cluster.reported.contains(&Kind::SingleSource));
     }
 }
+
+#[test]
+fn two_holders_that_differ_keep_a_leader_while_the_third_voter_needs_an_image() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, altered, behind] = cluster.voters();
+    cluster.write("k");
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("a");
+    cluster.disk(altered).store().put(Space::Data, bytes("k"), Some(bytes("altered")));
+    cluster.submit(1, Op::Get { key: bytes("k") });
+    cluster.heal();
+    cluster.run(60_000);
+
+    let copy = cluster.copy(leader, FIRST).unwrap();
+    assert!(copy.term < 10, "the lead keeps changing:\n{}{:?}", cluster.describe(), cluster.details);
+    let settlement = ruling(&cluster, &copy.disputes[0], Some("k"));
+    settle(&mut cluster, settlement);
+    cluster.settle();
+    cluster.assert_holds("k");
+}

@@ -120,8 +120,8 @@ fn a_copy_that_gets_a_split_and_the_end_of_ids_together_ends_them_as_the_others_
     assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
 }
 
-#[test]
-fn a_restored_ids_period_begins_when_its_keys_are_opened() {
+/// Loads one payment to `{a}`, and returns the command that opens its keys.
+fn restoring_an_id() -> (Cluster, Command) {
     let mut source = Cluster::new(3, 1);
     assert_eq!(pay(&mut source, "{a}", "restored"), 1);
     let items = export(&mut source, None);
@@ -138,11 +138,33 @@ fn a_restored_ids_period_begins_when_its_keys_are_opened() {
         let load = Command::Restore(RestoreStep::Load(restore.id, vec![undated(item)]).into());
         assert_eq!(cluster.ask(0, load), Ok(Reply::One(Value::Integer(1))));
     }
+    (cluster, advance(Some(Stage::Writing), None))
+}
+
+#[test]
+fn a_restored_id_expires_although_every_pass_meets_an_expired_one_before_it() {
+    let (mut cluster, open) = restoring_an_id();
+    let pay_for = |cluster: &mut Cluster, lives: Millis| {
+        for _ in 0..lives * LIFE_MS / 200 {
+            pay(cluster, "{0}", &cluster.now_ms().to_string());
+            cluster.run(200);
+        }
+    };
+    pay_for(&mut cluster, 2);
+    cluster.ask(0, open).unwrap();
+    assert_eq!(pay(&mut cluster, "{a}", "restored"), 1);
+    pay_for(&mut cluster, 2);
+    assert_eq!(pay(&mut cluster, "{a}", "restored"), 2);
+}
+
+#[test]
+fn a_restored_ids_period_begins_when_its_keys_are_opened() {
+    let (mut cluster, open) = restoring_an_id();
     pay(&mut cluster, "{b}", "beside");
     cluster.run(3 * LIFE_MS);
     assert_eq!(ids(&mut cluster, None), ["restored"]);
 
-    cluster.ask(0, advance(Some(Stage::Writing), None)).unwrap();
+    cluster.ask(0, open).unwrap();
     let opened_ms = cluster.now_ms();
     restart_leader(&mut cluster);
     while cluster.now_ms() + 1000 < opened_ms + LIFE_MS {
@@ -210,6 +232,20 @@ fn ids_expire_on_time_although_a_short_snapshot_comes_before_each_tick_is_due() 
         assert!(step(&mut cluster, snapshot, Phase::Drop));
     }
     assert!(cluster.now_ms() - paid_ms > LONG_LIFE_MS);
+}
+
+/// Unpaced, each range would ask both its followers every 2 s.
+#[test]
+fn many_ranges_take_turns_to_tick_while_a_snapshot_is_open() {
+    const RANGES: usize = 600;
+    let mut cluster = Cluster::new(3, RANGES);
+    create(&mut cluster, 100_000, Owner::default()).unwrap();
+    cluster.run(4_000);
+    cluster.history.clear();
+    cluster.run(4_000);
+    let asked =
+        cluster.history.iter().flat_map(bodies).filter(|it| matches!(it, Body::AskElapsed(_))).count();
+    assert!((RANGES..3 * RANGES).contains(&asked), "{asked} questions in 4 s");
 }
 
 #[test]

@@ -412,10 +412,16 @@ fn writers_do_not_outrun_a_copy_that_takes_seconds_for_a_slice() {
 }
 
 /// They are rationed after two laps, which is before the copy turns to a second image.
+const RATIONED: Pace = Pace { slice_ticks: 130, holds_from: 680, ends_by: 4_000, hands_over: false };
+
+#[test]
+fn writers_that_outrun_a_copy_are_rationed_under_one_leader() {
+    replay_under_load(RATIONED, is_in_time);
+}
+
 #[test]
 fn writers_do_not_outrun_a_copy_again_under_the_next_leader() {
-    let pace = Pace { slice_ticks: 130, holds_from: 680, ends_by: 4_000, hands_over: true };
-    replay_under_load(pace, is_in_time);
+    replay_under_load(Pace { hands_over: true, ..RATIONED }, is_in_time);
 }
 
 /// The leader holds the write past its router's deadline, so the router cannot tell that it did not run.

@@ -5,6 +5,7 @@ use countersign_rules::Entry;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
+use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Message, ProcessId, Role};
 
@@ -236,4 +237,55 @@ fn a_voter_that_has_missed_a_moves_last_step_takes_no_image() {
 #[test]
 fn a_voter_takes_no_image_for_a_step_that_replaced_approvers_keys_ordered() {
     assert!(!a_voter_misses_a_move(2), "it took an image");
+}
+
+/// A router with a new key writes. One follower spoils its confirmations, and the other may have missed the key.
+fn is_the_leader_accused(has_missed_the_key: bool) -> bool {
+    let mut cluster = Cluster::new(3, 1);
+    // The bug needs early entries, which large clusters do not send.
+    cluster.sends_early = true;
+    let voters @ [first, ..] = cluster.voters();
+    voters.into_iter().for_each(|node| cluster.restart(node));
+    cluster.run_until("its first voter led", |it| it.copy(first, FIRST).is_some_and(|copy| copy.leads));
+    let ([_, liar, other], router) = (cluster.voters(), cluster.with_role(Role::Router)[0]);
+    let is_missed = move |sent: &Sent| {
+        has_missed_the_key && sent.to == other && matches!(sent.message, Message::Chain(_))
+    };
+    let is_answer = |sent: &Sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. }));
+    let spoil = |mut response: Response| {
+        if let Outcome::Done(_, confirmations) = &mut response.outcome {
+            confirmations.iter_mut().filter(|(node, _)| *node == liar).for_each(|(_, tag)| tag.0[0] ^= 1);
+        }
+        response
+    };
+    cluster.lose(is_missed);
+    replace_key(&mut cluster, router);
+    cluster.crash(router);
+    cluster.start(router);
+    cluster.run(200);
+    cluster.wake(0);
+    cluster.lose(move |sent| is_missed(sent) || is_answer(sent));
+    cluster.submit(0, Op::Set { key: bytes("a"), value: bytes("a") });
+    for _ in 0..20 {
+        let mut answers = Vec::from_iter(cluster.lost.drain(..).filter(is_answer));
+        for sent in &mut answers {
+            if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut sent.message {
+                *responses = responses.iter().map(spoil).collect();
+            }
+        }
+        cluster.deliver_again(&answers);
+        cluster.run(20);
+    }
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+    cluster.run(3_000);
+    cluster.reported.contains(&Kind::FalseAnswer)
+}
+
+/// That one takes the write because two voters hold it, and confirms it for the old key. So both confirmations are bad.
+#[test]
+#[should_panic(expected = "an honest leader is accused")]
+fn known_issue_a_liar_cannot_have_its_leader_accused_while_a_follower_lacks_a_routers_new_key() {
+    assert!(!is_the_leader_accused(false));
+    assert!(!is_the_leader_accused(true), "an honest leader is accused");
 }

@@ -17,7 +17,7 @@ use crate::moves::has_entries;
 use crate::parting::{ask, forge, last_promise};
 
 /// Whether it tells of the true log.
-fn has_data(sent: &Sent) -> bool {
+pub fn has_data(sent: &Sent) -> bool {
     let is_data = |it: &Body| {
         matches!(
             it,
@@ -30,7 +30,7 @@ fn has_data(sent: &Sent) -> bool {
 }
 
 /// The liar would otherwise give up the lead of the child.
-fn hands_over(sent: &Sent) -> bool {
+pub fn hands_over(sent: &Sent) -> bool {
     bodies(sent).iter().any(|it| matches!(it, Body::Raft(RaftMessage::TimeoutNow)))
 }
 

@@ -21,6 +21,7 @@ mod imports;
 mod keys;
 mod known_issues;
 mod laggards;
+mod late_cuts;
 mod merges;
 mod moves;
 mod one_order;

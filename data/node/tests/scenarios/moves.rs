@@ -218,3 +218,21 @@ fn a_long_read_that_a_learner_applied_is_answered_after_it_joins() {
     cluster.run(100);
     assert!(matches!(cluster.poll_result(0), Some(Ok(_))));
 }
+
+#[test]
+fn a_router_learns_of_a_move_from_nodes_that_lost_power_before_they_saved_a_map() {
+    let mut cluster = Cluster::new(6, 1);
+    let old = cluster.voters();
+    let restarted = [Role::Node, Role::Router].map(|role| cluster.with_role(role)).concat();
+    cluster.write("a");
+    cluster.slow_files.extend(restarted.clone());
+    old.into_iter().for_each(|node| cluster.move_off(node));
+    cluster.write("b");
+    restarted.iter().for_each(|&id| cluster.lose_power(id));
+    cluster.slow_files.clear();
+    cluster.paused.extend([Role::Approver, Role::Coordinator].map(|role| cluster.with_role(role)).concat());
+    restarted.iter().for_each(|&id| cluster.start(id));
+    cluster.run(10_000);
+    ["a", "b"].into_iter().for_each(|key| cluster.assert_holds(key));
+    cluster.write("c");
+}

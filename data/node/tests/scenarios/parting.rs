@@ -8,7 +8,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::history::{Ask, Claim};
 use countersign_types::wire::raft::{Entry, Link, Position, RaftMessage, Slice, Term, opening, opens_after};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Failure, Message, ProcessId, RangeId};
+use countersign_types::{Failure, Message, ProcessId, RangeId, Role};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
@@ -176,11 +176,17 @@ fn an_emptied_copy_takes_back_no_claim_in_a_later_term() {
     assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }
 
+impl Cluster {
+    pub fn sign_for_missing_writes(&mut self) {
+        let tickets = self.voters().map(|node| Some((node, self.node(node)?.owing()?.0)));
+        self.amend(|charter| charter.vouched_starts = tickets.into_iter().flatten().collect());
+    }
+}
+
 #[test]
 fn operators_can_let_a_range_go_on_without_a_write_that_no_disk_has() {
     let mut cluster = lose_a_disk_beside_a_liar(true);
-    let tickets = cluster.voters().map(|node| Some((node, cluster.node(node)?.owing()?.0)));
-    cluster.amend(|charter| charter.vouched_starts = tickets.into_iter().flatten().collect());
+    cluster.sign_for_missing_writes();
     cluster.run(5_000);
     cluster.write("c");
     cluster.assert_holds("b");
@@ -209,7 +215,7 @@ fn is_shown_waiting(cluster: &Cluster) -> bool {
     cluster.voters().iter().any(|&node| cluster.node(node).unwrap().owing().is_some())
 }
 
-fn far_claim(last: Position) -> RaftMessage {
+pub fn far_claim(last: Position) -> RaftMessage {
     let passed = Link { at: Position { index: last.index + 1_000_000, ..last }, ..Link::default() };
     ask(Claim { passed, ..Claim::default() })
 }
@@ -226,6 +232,51 @@ fn a_follower_that_stops_its_range_by_a_false_claim_to_the_leader_is_reported() 
 #[test]
 fn a_follower_that_stops_its_range_by_a_false_claim_to_the_other_follower_is_reported() {
     assert!(is_shown_waiting(&stop_with_one_note(false, far_claim)));
+}
+
+/// It goes on applying what two others have passed, but it backs no answer and consents to no step.
+#[test]
+fn a_follower_that_a_false_claim_holds_up_is_shown_waiting_while_its_range_takes_writes() {
+    let mut cluster = Cluster::new(5, 1);
+    cluster.amend(|charter| charter.limits.copies = 5);
+    cluster.run_until("it had five voters", |it| it.map().voters(FIRST).len() == 5);
+    cluster.write("a");
+    let mut followers = cluster.with_role(Role::Node);
+    followers.retain(|&node| !cluster.copy(node, FIRST).unwrap().leads);
+    let (honest, liar) = (followers[0], followers[1]);
+    let last = cluster.copy(honest, FIRST).unwrap().last;
+    forge(&mut cluster, [liar, honest], FIRST, last.term, far_claim(last));
+    let is_answer = |body: &Body| matches!(body, Body::Raft(RaftMessage::Answer(_)));
+    cluster.lose(move |sent| (sent.from.id, sent.to) == (liar, honest) && bodies(sent).iter().any(is_answer));
+    for _ in 0..60 {
+        cluster.write("b");
+        cluster.run(300);
+    }
+    assert!(cluster.copy(honest, FIRST).unwrap().applied.index > last.index + 50);
+    assert!(cluster.node(honest).unwrap().owing().is_some());
+}
+
+/// The other follower has passed a write, which the leader cannot commit and does not send to a node that is stopping.
+#[test]
+fn a_follower_that_sits_out_takes_no_true_claim_for_a_fork() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, stopping, other] = cluster.voters();
+    cluster.write("a");
+    cluster.begin_shutdown(stopping);
+    cluster.run(1_000);
+    let is_acknowledgment =
+        |body: &Body| matches!(body, Body::Matched(_) | Body::Raft(RaftMessage::Appended(_)));
+    cluster.lose(move |sent| {
+        (sent.from.id, sent.to) == (other, leader) && bodies(sent).iter().any(is_acknowledgment)
+    });
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.deliver_all();
+    let at = cluster.copy(other, FIRST).unwrap().last;
+    // It would have said this itself, had the write come just as the node began to stop.
+    let claim = Claim { passed: Link { at, ..Link::default() }, ..Claim::default() };
+    forge(&mut cluster, [other, stopping], FIRST, at.term, ask(claim));
+    cluster.run(8_000);
+    assert!(!cluster.reported.contains(&Kind::ForkedRange));
 }
 
 #[test]
@@ -265,6 +316,10 @@ fn an_emptied_voter_that_dies_before_it_has_read_the_command_log_stops_no_range(
     cluster.run(300);
     cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
     cluster.run(300);
+    let says_gone = |sent: &Sent| {
+        sent.from.id == joiner && bodies(sent).iter().any(|it| matches!(it, Body::Raft(RaftMessage::Gone)))
+    };
+    assert!(!cluster.history.iter().any(says_gone));
     cluster.crash(joiner);
     cluster.heal();
     _ = cluster.await_result(0);

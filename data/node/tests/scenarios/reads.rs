@@ -1,7 +1,7 @@
 //! Reads of rows that are being written, and of ranges that have lost a voter.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
-use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Wanted};
 use countersign_types::wire::health::{HealthMessage, Listing};
 use countersign_types::{Message, ProcessId, RangeId, Span};
 
@@ -193,4 +193,25 @@ fn a_node_lists_a_peer_in_its_leases_until_it_has_been_told_what_passed_without_
     cluster.paused.clear();
     assert_eq!(listing(&mut cluster, true), Some(Listing::Unsettled));
     assert_eq!(listing(&mut cluster, false), Some(Listing::Told));
+}
+
+/// As after a pause, when all that was sent meanwhile comes in one turn.
+#[test]
+fn a_read_that_waits_for_a_later_turn_is_not_looked_up_in_this_one() {
+    const READS: usize = 2_000;
+    // The larger value makes a read too long for the short path.
+    for value_bytes in [1, 70 << 10] {
+        let mut cluster = Cluster::new(3, 1);
+        let leader = cluster.voters()[0];
+        cluster.slow_checkpoints.insert(leader);
+        KEYS.into_iter().for_each(|key| cluster.set(key, &"v".repeat(value_bytes)));
+        cluster.lose(move |sent| sent.touches(leader) && matches!(sent.message, Message::Client(_)));
+        cluster.submit(0, Op::GetMany { keys: KEYS.map(bytes).into() });
+        let mut sent = cluster.lost.pop().unwrap();
+        let Message::Client(ClientMessage::Requests { requests, .. }) = &mut sent.message else { panic!() };
+        let request = requests.iter().next().unwrap();
+        *requests = (0..READS as u64).map(|number| Request { number, ..request.clone() }).collect();
+        let rows = cluster.rows_touched_by(sent);
+        assert!((1..READS * KEYS.len()).contains(&rows), "{rows} rows");
+    }
 }

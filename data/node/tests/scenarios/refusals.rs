@@ -18,6 +18,13 @@ fn read(cluster: &mut Cluster) -> Result<Reply, Failure> {
 
 /// The leader takes a sealed write, and tells the router this. Returns the write.
 fn refuse(cluster: &mut Cluster, outcome: Outcome) -> Sent {
+    let (write, answer) = intercept(cluster, outcome);
+    cluster.deliver_again(&[answer]);
+    write
+}
+
+/// Returns a sealed write and this answer to it, neither of which has arrived.
+fn intercept(cluster: &mut Cluster, outcome: Outcome) -> (Sent, Sent) {
     cluster.write("a");
     cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Writes { .. })));
     cluster.submit(0, set());
@@ -28,8 +35,8 @@ fn refuse(cluster: &mut Cluster, outcome: Outcome) -> Sent {
     assert!(!sealed.tags.is_empty());
     let responses = vec![Response { number: sealed.open().unwrap().number, outcome }].into();
     let message = ClientMessage::Responses { head, responses }.into();
-    cluster.deliver_again(&[Sent { from: write.to.into(), to: write.from.id, message }]);
-    write
+    let answer = Sent { from: write.to.into(), to: write.from.id, message };
+    (write, answer)
 }
 
 #[test]
@@ -64,6 +71,23 @@ fn a_leader_that_refuses_a_repeated_attempt_is_not_accused() {
     assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
     cluster.run(3_000);
     assert_eq!((cluster.router(0).counters().cancellations, cluster.reported.len()), (1, 0));
+}
+
+/// The second attempt has the tag, so the repeated message is no answer to it.
+#[test]
+fn a_leader_whose_request_for_a_tag_arrives_twice_is_not_accused() {
+    let mut cluster = Cluster::new(4, 1);
+    let outcome = Outcome::NeedsTag(cluster.spare());
+    let (_, answer) = intercept(&mut cluster, outcome);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    for _ in 0..30 {
+        cluster.deliver_again(std::slice::from_ref(&answer));
+        cluster.run(50);
+    }
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+    cluster.run(3_000);
+    assert!(!cluster.reported.contains(&Kind::FalseAnswer));
 }
 
 #[test]

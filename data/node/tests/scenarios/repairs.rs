@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use countersign_types::command::{Op, Write};
+use countersign_types::machine::TICK_MS;
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
@@ -13,7 +14,9 @@ use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, Millis, ProcessId, Role, Standing};
 
+use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
+use crate::congestion::Queues;
 
 pub fn asks_to_begin(sent: &Sent) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
@@ -32,6 +35,13 @@ fn with_ordered_repair() -> (Cluster, [ProcessId; 3]) {
     (cluster, voters)
 }
 
+/// Who names whom for holding up a repair in this message.
+fn accusations(sent: &Sent) -> Vec<(ProcessId, Option<ProcessId>)> {
+    let Message::Chain(ChainMessage::Notices(notices)) = &sent.message else { return Vec::new() };
+    let held = notices.iter().filter(|it| it.value.report.kind == Kind::RepairHeld);
+    held.map(|it| (it.signer, it.value.report.culprit)).collect()
+}
+
 /// To its follower, this leader is one that never asks to add the learner.
 #[test]
 fn a_repair_that_one_voter_holds_up_stays_ordered_and_that_voter_is_named() {
@@ -39,10 +49,7 @@ fn a_repair_that_one_voter_holds_up_stays_ordered_and_that_voter_is_named() {
     let named = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = named.clone();
     cluster.lose(move |sent| {
-        if let Message::Chain(ChainMessage::Notices(notices)) = &sent.message {
-            let held = notices.iter().filter(|it| it.value.report.kind == Kind::RepairHeld);
-            seen.borrow_mut().extend(held.map(|it| (it.signer, it.value.report.culprit)));
-        }
+        seen.borrow_mut().extend(accusations(sent));
         asks_to_begin(sent)
     });
     cluster.run(12_000);
@@ -53,6 +60,36 @@ fn a_repair_that_one_voter_holds_up_stays_ordered_and_that_voter_is_named() {
     assert_eq!(*named.borrow(), [(follower, Some(leader)), (leader, Some(follower))].into());
     cluster.heal();
     cluster.run_until("the repair was done", |cluster| cluster.map().moves_done() == 1);
+}
+
+#[test]
+fn a_repair_that_has_ended_is_not_held_up_while_the_command_log_lacks_its_receipt() {
+    let (mut cluster, _) = with_ordered_repair();
+    cluster.heal();
+    cluster.lost_receipts = Some(FIRST);
+    cluster.run(40_000);
+    assert!(cluster.map().order(FIRST).is_some());
+    assert!(!cluster.reported.contains(&Kind::RepairHeld), "{:?}", cluster.details);
+}
+
+/// The learner has its data, and the leader waits for the slow voter's consent to promote it.
+#[test]
+fn a_slow_voter_is_named_and_not_the_sound_leader_that_waits_for_it() {
+    let (mut cluster, [_, slow, _]) = with_ordered_repair();
+    let (mut queues, named) = (Queues::around(slow), Rc::new(RefCell::new(BTreeSet::new())));
+    let seen = named.clone();
+    cluster.lose(move |sent| {
+        seen.borrow_mut().extend(accusations(sent).into_iter().map(|(_, culprit)| culprit));
+        sent.touches(slow)
+    });
+    let asks_to_promote =
+        |body: &Body| matches!(body, Body::AskConsent { step, .. } if *step != Step::AddLearner);
+    for _ in 0..40_000 / TICK_MS {
+        cluster.run(TICK_MS);
+        cluster.lost.retain(|sent| !bodies(sent).iter().any(asks_to_promote));
+        queues.pass_on(&mut cluster, |_, _, _| 200);
+    }
+    assert_eq!(*named.borrow(), [Some(slow)].into());
 }
 
 /// A cluster of four nodes and 446 members of this standing loses a node, while no destination's checkpoint ends for

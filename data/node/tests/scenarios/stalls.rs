@@ -98,6 +98,35 @@ fn a_copy_that_has_missed_its_own_removal_holds_up_no_image() {
     cluster.assert_holds("k");
 }
 
+/// Only one voter has the data, so no second can tell the old copy that it was removed.
+#[test]
+fn a_removed_copy_on_an_old_disk_gives_way_to_its_nodes_new_seat_while_another_voter_needs_an_image() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([holder, emptied, node], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    let (backup, removed) = (cluster.disk(node).image(), cluster.copy(node, FIRST).unwrap().copy);
+    for source in [node, spare] {
+        cluster.move_off(source);
+        cluster.settle();
+    }
+    cluster.write("b");
+    [emptied, node].into_iter().for_each(|id| cluster.crash(id));
+    cluster.disk(emptied).wipe();
+    cluster.disk(node).restore(&backup);
+    let is_back = |it: &Cluster| it.copy(node, FIRST).is_some_and(|copy| copy.copy == removed);
+
+    cluster.lose(move |sent| sent.touches(holder) && matches!(sent.message, Message::Replica(_)));
+    [emptied, node].into_iter().for_each(|id| cluster.start(id));
+    cluster.run(1_500);
+    assert!(is_back(&cluster), "it went on the word of no voter that has the data");
+
+    cluster.heal();
+    cluster.run_until("the removed copy gave way", |it| !is_back(it));
+    cluster.sign_for_single_sources(&[emptied, node]);
+    cluster.settle();
+    ["a", "b"].into_iter().for_each(|key| cluster.assert_holds(key));
+}
+
 #[test]
 fn a_copy_that_has_just_recovered_says_that_it_is_behind_until_it_has_applied_all() {
     let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);

@@ -98,6 +98,28 @@ fn assert_serves_after_start(cluster: &mut Cluster, ids: &[ProcessId]) {
 }
 
 #[test]
+fn a_clean_stop_is_proved_to_a_voter_that_has_missed_many_starts() {
+    let mut cluster = Cluster::storing_missed(3, 1, 1 << 20);
+    let [down, node, away] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.write("a");
+    cluster.stop(away);
+    for _ in 0..36 {
+        cluster.stop(node);
+        cluster.start(node);
+        cluster.write("a");
+    }
+    cluster.run(2_000);
+    cluster.stop(node);
+    cluster.start(away);
+    cluster.write("c");
+    cluster.run(2_000);
+    cluster.crash(down);
+    assert_serves_after_start(&mut cluster, &[node]);
+    cluster.assert_holds("c");
+}
+
+#[test]
 fn a_process_that_crashes_again_and_again_serves_beside_a_node_that_failed_after_it() {
     for crashes in 0..8 {
         let mut cluster = Cluster::new(3, 1);

@@ -1,7 +1,9 @@
 //! A new copy takes each piece from one voter, and its hash from another.
 
+use std::collections::BTreeMap;
+
 use countersign_types::disk::{Space, Store};
-use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::image::{ImageNote, Piece};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
@@ -18,6 +20,10 @@ fn with_several_pieces() -> Cluster {
 
 fn is_hash(sent: &Sent) -> bool {
     has_note(sent, |it| matches!(it, Body::Image(ImageNote::PieceHash { .. })))
+}
+
+fn piece_of(sent: &mut Sent) -> Option<&mut Piece> {
+    if let Message::Replica(ReplicaMessage::Piece(piece)) = &mut sent.message { Some(piece) } else { None }
 }
 
 fn is_comparison(sent: &Sent) -> bool {
@@ -92,6 +98,57 @@ fn a_holder_that_sends_no_hashes_does_not_stop_a_move() {
     cluster.settle();
 }
 
+/// Both holders restart in mid-stream, and a request that names no entry has them hold a later one for the same round.
+fn assert_joins_no_two_entries(sender_lies: bool) {
+    let mut cluster = with_several_pieces();
+    let ([first, second, dead], spare) = (cluster.voters(), cluster.spare());
+    cluster.crash(dead);
+    cluster.run_until("it had some rows", |it| rows(it, spare) > 0);
+    let begun_at = cluster.copy(spare, FIRST).unwrap().imaged_at;
+    let mut opening = cluster.history.iter().find(|sent| is_piece(sent)).unwrap().clone();
+    let opening = piece_of(&mut opening).unwrap();
+    let (manifest, mut starts) =
+        (Piece::link(opening.contents_hash(), opening.rest), BTreeMap::from([(1, opening.next.clone())]));
+    let is_open = |it: &Body| matches!(it, Body::Image(ImageNote::Hold(hold)) if hold.at.is_none());
+    let late = [first, second].map(|to| {
+        cluster.history.iter().rfind(|sent| sent.to == to && has_note(sent, is_open)).unwrap().clone()
+    });
+    let is_offer = |sent: &Sent| has_note(sent, |it| matches!(it, Body::Image(ImageNote::Offer { .. })));
+
+    cluster.lose(move |sent| sent.touches(spare) && matches!(sent.message, Message::Replica(_)));
+    cluster.set("7", "later");
+    [first, second].into_iter().for_each(|holder| cluster.restart(holder));
+    cluster.write("8");
+    cluster.lost.clear();
+    cluster.lose(move |sent| is_offer(sent) || (sender_lies && is_piece(sent)));
+    cluster.deliver_again(&late);
+    for _ in 0..400 {
+        cluster.run(20);
+        for mut sent in std::mem::take(&mut cluster.lost) {
+            let Some(piece) = piece_of(&mut sent) else { continue };
+            piece.rest = Piece::place(manifest, starts[&piece.number].as_ref().unwrap());
+            starts.insert(piece.number + 1, piece.next.clone());
+            cluster.deliver_again(&[sent]);
+        }
+        let is_joined = cluster.copy(spare, FIRST).unwrap().imaged_at == begun_at
+            && cluster.disk(spare).contents(Space::Data).contains_key(&b"8"[..]);
+        assert!(!is_joined, "its image has a row of a later entry");
+    }
+    cluster.heal();
+    cluster.run_until("the copy moved", |it| it.voters().contains(&spare));
+    assert!(cluster.disk(spare).contents(Space::Data) == cluster.disk(first).contents(Space::Data));
+}
+
+#[test]
+fn an_image_is_never_joined_from_the_pieces_of_two_entries() {
+    assert_joins_no_two_entries(false);
+}
+
+#[test]
+fn a_sender_cannot_pass_off_a_later_piece_as_the_manifests() {
+    assert_joins_no_two_entries(true);
+}
+
 /// The third voter is dead, and each of the others in turn has `trouble` while the new copy takes its image.
 fn assert_takes_one_image(trouble: impl Fn(&mut Cluster, ProcessId, ProcessId)) {
     for place in 0..2 {
@@ -124,4 +181,48 @@ fn a_copy_keeps_its_image_through_a_long_cut_from_one_of_only_two_holders() {
         assert!(rows(cluster, spare) < 8);
         cluster.heal();
     });
+}
+
+/// Each hash comes when it is asked for again, so the stream could go on from where it is.
+#[test]
+#[should_panic(expected = "with trouble at voter 0")]
+fn known_issue_a_copy_keeps_its_image_though_three_pieces_are_each_overdue_once() {
+    assert_takes_one_image(|cluster, _, spare| {
+        for _ in 0..3 {
+            cluster.lost.clear();
+            cluster.lose(is_hash);
+            cluster.run_until("a hash was lost", |it| !it.lost.is_empty());
+            cluster.run(500);
+            cluster.heal();
+            let before = rows(cluster, spare);
+            cluster.run_until("it had more rows", |it| rows(it, spare) > before);
+        }
+    });
+}
+
+/// Holders wait 30 s for a copy that approvers still hear, and otherwise give up their views after 5 s.
+#[test]
+#[should_panic(expected = "a second image after 7000 ms")]
+fn known_issue_a_copy_keeps_its_image_though_it_is_cut_off_from_all_for_seven_seconds() {
+    for cut_ms in [3_000, 7_000] {
+        let mut cluster = with_several_pieces();
+        let [.., emptied] = cluster.voters();
+        cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
+        cluster.crash(emptied);
+        cluster.disk(emptied).wipe();
+        cluster.outrun_the_logs("a");
+        cluster.start(emptied);
+        cluster.run_until("it had some rows", |it| rows(it, emptied) > 0);
+        let begun_at = cluster.copy(emptied, FIRST).filter(|copy| !copy.consistent).unwrap().imaged_at;
+        cluster.lose(move |sent| sent.touches(emptied));
+        cluster.run(cut_ms);
+        cluster.write("later");
+        cluster.heal();
+        cluster.settle();
+        assert_eq!(
+            cluster.copy(emptied, FIRST).unwrap().imaged_at,
+            begun_at,
+            "a second image after {cut_ms} ms"
+        );
+    }
 }

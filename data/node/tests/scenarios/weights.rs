@@ -6,7 +6,8 @@ use countersign_types::wire::replica::Body;
 use countersign_types::{Millis, ProcessId, Span, codec};
 
 use crate::altered::bodies;
-use crate::cluster::{Cluster, FIRST, bytes};
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, bytes};
+use crate::laggards::has_data;
 
 const ENTRIES: usize = 200;
 /// That includes a start, and perhaps an election. At the pace of the leader's prompts it takes 3 to 11 s.
@@ -78,6 +79,43 @@ fn a_voter_that_has_missed_purges_waits_for_no_timer() {
     cluster.start(late);
     let took_ms = catch_up_ms(&mut cluster, late, leader);
     assert!(took_ms <= CAUGHT_UP_MS, "{took_ms}");
+}
+
+/// It owes the dead one all that it has missed, and may apply those entries only from one link of its preview to the next.
+#[test]
+fn a_voter_that_owes_heavy_entries_stands_in_for_the_one_that_dies() {
+    let purge = Command::Purge { span: Span::prefixed(b"p") };
+    let mut stuck = Vec::new();
+    // So many rounds of plain writes earn a link by their length alone. A preview with no link ahead just begins again,
+    // which would hide that the heavy entries have none.
+    let long = 20;
+    for (command, times, rounds) in [
+        (&large_reply(), 10, 1),
+        (&large_reply(), ENTRIES, 1),
+        (&large_reply(), 30, long),
+        (&purge, 100, 1),
+        (&purge, 600, 1),
+        (&purge, 300, long),
+    ] {
+        for (dead, holder) in [(0, 1), (1, 0)] {
+            let mut cluster = with_a_large_value(4 << 10);
+            let voters @ [leader, _, late] = cluster.voters();
+            cluster.pending_bytes.insert(late, LEAST_PENDING_BYTES);
+            cluster.restart(late);
+            cluster.settle();
+            cluster.run_until("the first led", |it| it.copy(leader, FIRST).unwrap().leads);
+            cluster.lose(move |sent| sent.to == late && has_data(sent));
+            (0..times).for_each(|_| _ = cluster.ask(0, command.clone()).unwrap());
+            (0..rounds).for_each(|_| cluster.outrun_the_logs("a"));
+            cluster.run(1_000);
+            let last = cluster.copy(voters[holder], FIRST).unwrap().last;
+            cluster.crash(voters[dead]);
+            cluster.heal();
+            cluster.run(10_000);
+            stuck.extend((cluster.copy(late, FIRST).unwrap().applied <= last).then_some((times, dead)));
+        }
+    }
+    assert_eq!(stuck, []);
 }
 
 /// No later write shows the follower that it lacks some.
@@ -156,4 +194,19 @@ fn a_voter_catches_up_beside_writers_that_keep_every_store_busy() {
     let [written, replayed] = write_for(&mut cluster, 25);
     assert!(replayed > missed, "it has not even replayed what it missed: {replayed} of {missed}");
     assert!(written - replayed < 32, "it stayed behind: {replayed} of {written}");
+}
+
+#[test]
+fn a_node_that_starts_with_less_memory_sheds_rows_and_entries_as_it_replays_its_log() {
+    let mut cluster = with_a_large_value(8 << 20);
+    let node = cluster.voters()[1];
+    cluster.disk(node).set_checkpoint_bytes(usize::MAX);
+    let middle = cluster.copy(node, FIRST).unwrap().last.index + ENTRIES as u64 / 2;
+    (0..ENTRIES).for_each(|at| cluster.set(&format!("k{at}"), &"v".repeat(1_000)));
+    cluster.crash(node);
+    cluster.log_bytes = LOG_BYTES;
+    cluster.start(node);
+    let spills = cluster.disk(node).take_work().spills;
+    assert!(spills >= ENTRIES, "{spills}");
+    assert!(cluster.node_mut(node).entry_mut(FIRST, middle).is_none());
 }

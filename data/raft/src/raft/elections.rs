@@ -68,7 +68,9 @@ impl<C: Change> Raft<C> {
             state.accounts.enter_term();
         }
         self.role = Role::Candidate(Ballot::new(state.me.node, pre_vote));
-        self.campaign_at = Some(env.after_about(env.timeout(Timer::Election) * if pre_vote { 1 } else { 2 }));
+        let ends_at = env.after_about(env.timeout(Timer::Election) * if pre_vote { 1 } else { 2 });
+        // A late pre-vote counts in the next round, but a late vote is lost.
+        self.campaign_at = Some(ends_at + if pre_vote { 0 } else { state.slowest_voter_ms(env) });
         for seat in state.other_voters() {
             state.promise(seat, RaftMessage::RequestVote { last: state.log.last(), pre_vote }, out);
         }
@@ -95,7 +97,8 @@ impl<C: Change> Raft<C> {
         }
         if !pre_vote {
             if *self.voted_for.get_or_insert(from.node) == from.node {
-                self.campaign_at = Some(env.after_about(2 * env.timeout(Timer::Election)));
+                self.campaign_at =
+                    Some(env.after_about(2 * env.timeout(Timer::Election)) + env.slowness_ms(from.node));
                 self.state.promise(from, RaftMessage::Vote { pre_vote }, out);
             }
         } else if let Some(leader) = self.following(env) {
@@ -107,7 +110,8 @@ impl<C: Change> Raft<C> {
             {
                 self.role = Role::Follower { leader: None };
             }
-            self.campaign_at = self.campaign_at.max(Some(env.deadline(Timer::Stagger)));
+            self.campaign_at =
+                self.campaign_at.max(Some(env.deadline(Timer::Stagger) + 2 * env.slowness_ms(from.node)));
             // It carries the candidate's term, so that it answers this round and no later one.
             out.push(Output::Send {
                 to: from,

@@ -76,7 +76,10 @@ impl<C: Change> Raft<C> {
         let lacks = |it: &Account| it.lacked(log).is_some();
         let leader = self.following(env).and_then(|seat| accounts.voters().find(|it| it.seat == seat));
         // A copy that has taken no entry of this term may follow one that has long ceased to lead.
-        let is_led = accounts.matched > 0 && leader.is_some_and(|it| !lacks(it) && !env.is_out(it.seat.node));
+        // And a leader sends no entries to a node that sits out.
+        let is_led = accounts.matched > 0
+            && env.hears(me.node)
+            && leader.is_some_and(|it| !lacks(it) && !env.is_out(it.seat.node));
         let is_seated = |seat| env.is_seated(members.latest().range, seat);
         let is_falsely_gone =
             |it: &Account| it.is_gone && !it.is_leaving && is_seated(it.seat) && is_seated(*me);
@@ -169,7 +172,7 @@ impl<C: Change> Raft<C> {
         let lacks_witness = wanted > has_passed.max(commit.index) && !is_led;
         let lacks_quorum =
             is_overdue && is_leader && accounts.awaited.is_some_and(|(index, _)| index > wanted);
-        let is_lock = accounts.would_drop.is_some_and(|link| accounts.lock(log) >= link.at.index);
+        let is_lock = accounts.may_not_drop(log);
         let is_barred =
             || accounts.voters().any(|it| env.is_out(it.seat.node) && !self.does_without(it, env));
         if (lacks_witness && (passable < wanted || !is_sure || is_barred()) && *data == Data::Whole)

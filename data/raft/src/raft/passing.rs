@@ -43,6 +43,11 @@ impl<C: Change> Raft<C> {
         self.state.accounts.is_yielding
     }
 
+    /// Whether it cannot recover, because the best log lacks entries that it may have passed before it restarted.
+    pub fn cannot_take_best_log(&self) -> bool {
+        !self.recovery.is_done() && self.state.accounts.may_not_drop(&self.state.log)
+    }
+
     /// Whether its log has other entries in the place of some that it owes.
     pub fn is_contradicted(&self) -> bool {
         let State { accounts, log, .. } = &self.state;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use countersign_chain::{Lineage, Start};
+use countersign_chain::Start;
 use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
@@ -116,13 +116,12 @@ impl Rig {
         let members: Vec<_> = roles.concat().into_iter().enumerate().map(member).collect();
         let (own, operators) = (members.len() - 1, vec![key(members.len()).public()]);
         let charter = Charter::new(operators, 1, members, Limits::default());
-        let genesis = Arc::new(Genesis { charter: charter.clone(), seed: Hash::default(), splits });
+        let genesis = Arc::new(Genesis { charter, seed: Hash::default(), splits });
         let identity = Identity { cluster: genesis.cluster(), id: ProcessId(own as u16), key: key(own) };
         let node = |index| Identity { key: secret(index), ..identity.clone() };
         let keys =
             (0..NODES.into()).map(|index| Key::between(&node(index), &identity.key.public())).collect();
-        let lineage = Lineage::new(&genesis).into();
-        let start = Start { identity, genesis, charter: Arc::new(charter), lineage, seed: 1 };
+        let start = Start::at_genesis(identity, &genesis, 1);
         let now = Now { steady_ms: 0, unix_ms: 1_800_000_000_000 };
         let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now).unwrap();
         let (silent, pings, consulted, hints, complaints, report, asked, batches, out) = Default::default();

@@ -9,7 +9,7 @@ use countersign_types::disk::Space;
 use super::deferred;
 use super::manifest::SPACES;
 use super::merge::Merged;
-use super::rest::{Haste, Rest};
+use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::{Commit, Frozen, Retired, Shared};
 use super::trim;
@@ -82,8 +82,7 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::
     writer.sweep = sweep;
     let buffered_bytes = || shared.buffered_bytes.load(Ordering::Relaxed);
     let is_awaited = || 2 * buffered_bytes() > shared.table_bytes.max(frozen.buffer.bytes() as u64);
-    let is_long_to_sort = frozen.buffer.bytes() as u64 >= LONG_SORT_BYTES;
-    let mut rest = if is_long_to_sort && !is_awaited() { Rest::giving_way() } else { Rest::new() };
+    let mut rest = Rest::new();
     let version = (space == Space::Past).then(|| shared.version());
     let owed = version.as_ref().map(|version| {
         deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables)
@@ -103,8 +102,8 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::
         writer.add(entry.row())?;
         // Copied rows were paced as they came in. Others must be written before the next buffer is half full.
         let may_gain_bytes = writer.written_bytes / 2 + shared.table_bytes / 8;
-        let haste = || Haste::of(writer.is_copied || buffered_bytes() > may_gain_bytes, is_awaited());
-        rest.take_if_due(writer.written_bytes, haste);
+        let is_urgent = || writer.is_copied || buffered_bytes() > may_gain_bytes || is_awaited();
+        rest.take_if_due(writer.written_bytes, is_urgent);
     }
     writer.keep()
 }

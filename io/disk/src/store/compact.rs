@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use countersign_types::Bytes;
 use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
 
 use super::dead::{deleted_bytes, hidden_bytes};
 use super::hollow::cut_hollows;
@@ -18,7 +18,7 @@ use super::key::compare;
 use super::manifest::SPACES;
 use super::merge::{Line, Sorted};
 use super::plan;
-use super::rest::{Haste, Rest};
+use super::rest::Rest;
 use super::run::{Run, RunReader, RunWriter};
 use super::shared::Shared;
 use super::sieves::Sieves;
@@ -228,7 +228,8 @@ fn merge_slice(
     let runs = &version.spaces[space as usize][merge.runs.clone()];
     // Beneath the oldest run there is nothing for a delete to hide.
     let drops_deletes = merge.runs.start == 0;
-    let mut line = Line::new(runs.iter().map(|run| RunReader::new(uncached, run, &merge.next)), false)?;
+    let unmerged = Span { start: merge.next.clone(), end: None };
+    let mut line = Line::new(runs.iter().map(|run| RunReader::new(uncached, run, &unmerged, false)), false)?;
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     writer.sweep = version.cutoffs.latest;
     let room_bytes = shared.reserve.room_for_merge(version.bytes, merge.frees_space || has_deletes(runs))?;
@@ -268,7 +269,7 @@ fn merge_slice(
         line.pass(RunReader::advance)?;
         rows += 1;
         rest.take_if_due(writer.written_bytes, || {
-            Haste::of(is_overdue || is_behind(shared, space, merge), shared.is_awaited(space))
+            is_overdue || is_behind(shared, space, merge) || shared.is_awaited(space)
         });
     }
     Ok((writer.keep()?, None))

@@ -10,7 +10,7 @@ use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
 use super::merge::Merged;
-use super::rest::{Haste, Rest};
+use super::rest::Rest;
 use super::run::Run;
 use super::shared::Shared;
 use super::table::Tables;
@@ -49,7 +49,7 @@ pub fn cut_hollows(
                 break;
             }
             read_bytes += entry.bytes() as u64;
-            rest.take_if_due(read_bytes, || Haste::of(false, is_behind()));
+            rest.take_if_due(read_bytes, is_behind);
             (count, farthest) = (count + 1, Some(entry.key));
         }
         io::Result::Ok((count, farthest))

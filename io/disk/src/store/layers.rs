@@ -1,6 +1,7 @@
 //! Reads the buffer, the frozen buffer and the runs as one store.
 
-use std::io;
+use std::cmp::Ordering;
+use std::{io, iter};
 
 use byteview::ByteView;
 use countersign_types::Span;
@@ -8,8 +9,9 @@ use countersign_types::disk::{Space, Visit};
 
 use super::buffer::Buffer;
 use super::deferred::Beneath;
-use super::key::Key;
-use super::merge::{Source, around, merged};
+use super::key::{Key, compare};
+use super::merge::{Line, Peeked, Sorted, Source, around, between, merged};
+use super::run::RunReader;
 use super::shared::View;
 use super::table::{Probe, Tables};
 
@@ -20,7 +22,7 @@ pub struct Layers<'a> {
     pub tables: &'a Tables,
 }
 
-impl Layers<'_> {
+impl<'a> Layers<'a> {
     /// The value may keep a whole chunk or block alive.
     pub fn get(self, key: Key<'_>) -> io::Result<Option<ByteView>> {
         self.get_over(key, |key| self.in_runs(key))
@@ -52,33 +54,61 @@ impl Layers<'_> {
         self.view.version.get(self.tables, key.space, key.bytes)
     }
 
+    /// Nearly all rows come from the runs, so those are lent straight from their blocks. The buffers' rows are copied,
+    /// and take their turns among them.
     pub fn scan(self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> io::Result<()> {
         if span.is_empty() {
             return Ok(());
         }
-        let (runs, may_wait) = (&self.view.version.spaces[space as usize], self.tables.may_wait);
-        let runs = move |part: Span| {
-            let places = match Probe::of_tag(&part).filter(|_| space == Space::Data) {
-                Some(tag) => self.view.version.screens[space as usize].pass(runs, &tag, part.end.as_deref()),
-                None => (0..runs.len()).collect(),
-            };
-            merged(places.iter().map(|&at| runs[at].scan(self.tables, part.clone(), reverse)), reverse)
+        let frozen = self.view.frozen.as_ref().map(|frozen| &frozen.buffer);
+        let unerased = |buffer: Option<&Buffer>, span: &Span| {
+            between(span, buffer.map_or(Vec::new(), |it| it.erased.within(space, span)), reverse)
         };
-        let saved = move |part: Span| match &self.view.frozen {
-            Some(frozen) => {
-                over(&frozen.buffer, (space, &part, reverse), may_wait, runs, move |key| self.in_runs(key))
-            }
-            None => runs(part),
-        };
-        for entry in over(self.buffer, (space, span, reverse), may_wait, saved, |key| {
-            self.saved(key, |key| self.in_runs(key))
-        }) {
-            let entry = entry?;
-            if !visit(entry.key(), entry.value.as_deref()) {
-                break;
+        let mut buffered = Peeked::new(self.buffered(space, span, reverse))?;
+        let later = if reverse { Ordering::Less } else { Ordering::Greater };
+        for part in unerased(Some(self.buffer), span).iter().flat_map(|part| unerased(frozen, part)) {
+            let runs = self.view.version.runs_with(space, &part);
+            let mut line =
+                Line::new(runs.map(|run| RunReader::new(self.tables, run, &part, reverse)), reverse)?;
+            while let Some((_, reader)) = line.first() {
+                let ((key, mut value), mut is_replaced) = (reader.row().0, false);
+                while let Some(newer) = &buffered.1
+                    && let order = compare(newer.key(), key)
+                    && order != later
+                {
+                    if !visit(newer.key(), newer.value.as_deref()) {
+                        return Ok(());
+                    }
+                    is_replaced = order.is_eq();
+                    buffered.advance()?;
+                }
+                if space == Space::Once {
+                    value = frozen
+                        .into_iter()
+                        .chain([self.buffer])
+                        .fold(value, |value, it| it.cutoffs.spare(key, 0, value));
+                }
+                if !is_replaced && !visit(key, value) {
+                    return Ok(());
+                }
+                line.pass(RunReader::advance)?;
             }
         }
+        while buffered.1.as_ref().is_some_and(|newer| visit(newer.key(), newer.value.as_deref())) {
+            buffered.advance()?;
+        }
         Ok(())
+    }
+
+    /// The rows of both buffers, with the old values that they owe.
+    fn buffered(self, space: Space, span: &Span, reverse: bool) -> Source<'a> {
+        let (may_wait, in_runs) = (self.tables.may_wait, move |key: Key<'_>| self.in_runs(key));
+        let nothing = |_| -> Source<'a> { Box::new(iter::empty()) };
+        let frozen = move |part: Span| match &self.view.frozen {
+            Some(frozen) => over(&frozen.buffer, (space, &part, reverse), may_wait, nothing, in_runs),
+            None => nothing(part),
+        };
+        over(self.buffer, (space, span, reverse), may_wait, frozen, move |key| self.saved(key, in_runs))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The one file that says which tables make up the store. Replacing it is the only way that the durable
 //! state changes, so a checkpoint is atomic however many tables and spaces it touches.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -131,19 +131,18 @@ impl Manifest {
     }
 
     pub fn open(&self, tables: &Tables) -> io::Result<Version> {
-        let mut opened = BTreeMap::new();
-        let mut open = |Listed { facts, start, end }: &Listed| {
-            let table = match opened.entry(facts.id) {
-                btree_map::Entry::Occupied(table) => Arc::clone(table.get()),
-                btree_map::Entry::Vacant(place) => place.insert(Arc::new(tables.open(facts)?)).clone(),
-            };
-            Ok(Piece { table, start: start.clone(), end: end.clone(), cutoffs: Cutoffs::default() })
+        let opened = super::opening::open_all(tables, self.tables())?;
+        let piece = |Listed { facts, start, end }: &Listed| Piece {
+            table: opened[&facts.id].clone(),
+            start: start.clone(),
+            end: end.clone(),
+            cutoffs: Cutoffs::default(),
         };
         let mut version =
             Version { lost: self.lost.clone(), cutoffs: self.cutoffs.clone(), ..Version::default() };
         for (runs, listed) in version.spaces.iter_mut().zip(&self.spaces) {
             for run in listed.iter().filter(|run| !run.is_empty()) {
-                runs.push(Run(run.iter().map(&mut open).collect::<io::Result<_>>()?));
+                runs.push(Run(run.iter().map(piece).collect()));
             }
         }
         version.add_up(tables);
@@ -190,6 +189,16 @@ impl Version {
             self.screens[space as usize].pass(runs, &probe, None).iter().rev().find_map(get).transpose()?;
         is_data.then(|| tables.absences.note(found.is_none()));
         Ok(found.flatten())
+    }
+
+    /// The runs that may have a row in the span, oldest first.
+    pub fn runs_with(&self, space: Space, span: &Span) -> impl ExactSizeIterator<Item = &Run> + use<'_> {
+        let runs = &self.spaces[space as usize];
+        let places = match Probe::of_tag(span).filter(|_| space == Space::Data) {
+            Some(tag) => self.screens[space as usize].pass(runs, &tag, span.end.as_deref()),
+            None => (0..runs.len()).collect(),
+        };
+        places.into_iter().map(|at| &runs[at])
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {

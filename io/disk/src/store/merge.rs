@@ -20,7 +20,12 @@ pub fn around<'a>(
     if holes.is_empty() {
         return read(span.clone());
     }
-    let (mut parts, mut start) = (Vec::new(), Some(span.start.clone()));
+    Box::new(between(span, holes, reverse).into_iter().flat_map(read))
+}
+
+/// Those parts, in the order of reading.
+pub fn between(span: &Span, holes: Vec<Span>, reverse: bool) -> SmallVec<[Span; 1]> {
+    let (mut parts, mut start) = (SmallVec::<[Span; 1]>::new(), Some(span.start.clone()));
     for hole in holes {
         parts.extend(mem::replace(&mut start, hole.end).map(|start| Span { start, end: Some(hole.start) }));
     }
@@ -29,7 +34,7 @@ pub fn around<'a>(
     if reverse {
         parts.reverse();
     }
-    Box::new(parts.into_iter().flat_map(read))
+    parts
 }
 
 /// [`Merged`] as a source of its own.

@@ -28,6 +28,7 @@ mod log;
 mod manifest;
 mod merge;
 mod moment;
+mod opening;
 mod order;
 pub mod peek;
 mod plan;
@@ -237,6 +238,12 @@ impl DirStore {
     fn room_for_rows(&self) -> usize {
         ((ROW_CACHE_SHARE + BLOCK_CACHE_SHARE) * self.share_bytes)
             .saturating_sub(self.shared.tables.taken_bytes())
+    }
+
+    /// Writes that are under way still enter a full buffer, which in a small store can take it to many times its share.
+    fn overrun_bytes(&self) -> usize {
+        let frozen_bytes = lock(&self.shared.view).frozen.as_ref().map_or(0, |frozen| frozen.buffer.bytes());
+        (self.buffer.bytes() + frozen_bytes).saturating_sub(2 * BUFFER_SHARE * self.share_bytes)
     }
 
     /// A key that is too long for a table fails the store.
@@ -609,7 +616,7 @@ impl Store for DirStore {
 
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
         self.shared.buffered_bytes.store(self.buffer.unsaved_bytes() as u64, Ordering::Relaxed);
-        self.cache.resize(self.room_for_rows().saturating_sub(self.ceded_bytes));
+        self.cache.resize(self.room_for_rows().saturating_sub(self.ceded_bytes + self.overrun_bytes()));
         match self.shared.failure.get() {
             Some(failure) => Err(failure.clone()),
             None => Ok(self.shared.checkpointed.load(Ordering::Acquire)),

@@ -20,8 +20,8 @@ use super::layers::Layers;
 use super::moment::{Held, Moment};
 use super::recent::Recent;
 use super::shared::Shared;
+use super::table::Tables;
 use super::tails::Gathered;
-use crate::idle::Idling;
 use crate::limits::*;
 use crate::queue::WorkQueue;
 use crate::threads::lock;
@@ -263,6 +263,7 @@ fn run(
                 (Vec::new(), (&results.found_bytes, (shared.table_bytes / FOUND_PART) as usize));
             let mut reader = Reader {
                 layers,
+                unwaiting,
                 recent,
                 queue,
                 found,
@@ -274,9 +275,7 @@ fn run(
                 pulse,
                 stop,
             };
-            let idling = (queue == Queue::Comparison).then(Idling::begin);
             let result = job(&mut reader);
-            drop(idling);
             if reader.tombstones >= MANY_TOMBSTONES {
                 shared.met_tombstones.store(true, Ordering::Relaxed);
             }
@@ -299,6 +298,7 @@ fn run(
 
 struct Reader<'a> {
     layers: Layers<'a>,
+    unwaiting: &'a Tables,
     recent: &'a Recent,
     queue: Queue,
     found: Vec<Effect>,
@@ -355,6 +355,11 @@ impl Rows for Reader<'_> {
         let mut bytes = 0;
         let mut listing =
             Gathered::of(space, span, reverse).filter(|_| self.queue == Queue::Lookup && self.tail.is_none());
+        // A short listing needs a block of several runs. This starts the disk on all, so that it sleeps only once.
+        if self.queue == Queue::Lookup && !span.is_empty() {
+            let runs = self.layers.view.version.runs_with(space, span);
+            runs.for_each(|run| run.ask_for_first_block(self.unwaiting, span, reverse));
+        }
         let scanned = self.layers.scan(space, span, reverse, &mut |key, value| {
             self.tombstones += usize::from(value.is_none());
             bytes += key.len() + value.map_or(0, <[u8]>::len);

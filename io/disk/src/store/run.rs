@@ -112,6 +112,14 @@ impl Run {
         &rest[..rest.partition_point(|piece| span.ends_after(&piece.start))]
     }
 
+    /// The span must not be empty.
+    pub fn ask_for_first_block(&self, tables: &Tables, span: &Span, reverse: bool) {
+        let pieces = self.pieces_in(span);
+        if let Some(piece) = if reverse { pieces.last() } else { pieces.first() } {
+            tables.ask_for_first_block(&piece.table, piece.clip(span), reverse);
+        }
+    }
+
     pub fn scan<'a>(&'a self, tables: &'a Tables, span: Span, reverse: bool) -> Source<'a> {
         let pieces = if span.is_empty() { &[] } else { self.pieces_in(&span) }.iter();
         let scan = move |piece: &'a Piece| {
@@ -123,43 +131,41 @@ impl Run {
     }
 }
 
-/// A run's rows from some key on, each [lent](Lent) until the next.
+/// A run's rows within a span, each [lent](Lent) until the next.
 pub struct RunReader<'a> {
     tables: &'a Tables,
-    /// The first is being read.
-    pieces: &'a [Piece],
+    span: &'a Span,
+    reverse: bool,
+    piece: Option<&'a Piece>,
     rows: Lent<'a>,
+    /// Those that have not been begun.
+    pieces: &'a [Piece],
 }
 
 impl<'a> RunReader<'a> {
-    pub fn new(tables: &'a Tables, run: &'a Run, start: &Bytes) -> io::Result<Self> {
-        let mut reader = Self { tables, pieces: &run.0[run.count_before(start)..], rows: Lent::Ended };
-        reader.begin_piece(start).map(|()| reader)
+    /// The span must not be empty.
+    pub fn new(tables: &'a Tables, run: &'a Run, span: &'a Span, reverse: bool) -> io::Result<Self> {
+        let mut reader =
+            Self { tables, span, reverse, piece: None, rows: Lent::Ended, pieces: run.pieces_in(span) };
+        reader.end_piece().map(|()| reader)
     }
 
-    /// Passes over those that have no row from `start` on.
-    fn begin_piece(&mut self, start: &Bytes) -> io::Result<()> {
+    /// Goes on to the next piece that has a row in the span.
+    pub fn end_piece(&mut self) -> io::Result<()> {
         self.rows = Lent::Ended;
-        while let [piece, rest @ ..] = self.pieces {
-            self.rows =
-                Lent::new(self.tables, &piece.table, piece.clip(&Span { start: start.clone(), end: None }))?;
-            if self.rows.key().is_some() {
-                break;
-            }
-            self.pieces = rest;
+        while self.rows.key().is_none() {
+            self.piece =
+                if self.reverse { self.pieces.split_off_last() } else { self.pieces.split_off_first() };
+            let Some(piece) = self.piece else { break };
+            self.rows = Lent::new(self.tables, &piece.table, piece.clip(self.span), self.reverse)?;
         }
         Ok(())
-    }
-
-    pub fn end_piece(&mut self) -> io::Result<()> {
-        self.pieces = &self.pieces[1..];
-        self.begin_piece(&Bytes::new())
     }
 
     /// The row at which it stands, and its piece. It must not have ended.
     #[inline]
     pub fn row(&self) -> (Row<'_>, &'a Piece) {
-        let (key, piece) = (self.rows.key().expect("it has not ended"), &self.pieces[0]);
+        let (key, piece) = self.rows.key().zip(self.piece).expect("it has not ended");
         ((key, piece.cutoffs.spare(key, piece.table.facts.sweep(), self.rows.value())), piece)
     }
 }

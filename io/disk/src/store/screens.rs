@@ -9,7 +9,9 @@ use smallvec::SmallVec;
 use super::key::shared_bytes;
 use super::run::{Piece, Run};
 use super::table::{self, Index, Probe, Screen};
-use crate::limits::RUNS_UNPACED;
+
+/// A processor keeps about this many reads of memory under way.
+const ASKED_TOGETHER: usize = if cfg!(test) { 3 } else { 16 };
 
 /// For each run of a space, the screen of each piece. A run or a piece that has none passes every key.
 #[derive(Default)]
@@ -34,9 +36,20 @@ impl Screens {
             let pieces = self.0.get(at)?.as_ref()?;
             let piece = pieces.find(probe.key);
             let screen = pieces.places[piece].as_ref()?;
-            end.is_none_or(|end| pieces.find(end) == piece).then(|| screen.ask(probe))
+            end.is_none_or(|end| pieces.find(end) == piece).then(|| (screen, screen.line(probe)))
         };
-        let asked: SmallVec<[_; RUNS_UNPACED]> = (0..runs.len()).map(ask).collect();
-        (0..runs.len()).filter(|&at| asked[at].as_ref().is_none_or(|passes| passes())).collect()
+        let mut passed = SmallVec::new();
+        for first in (0..runs.len()).step_by(ASKED_TOGETHER) {
+            let lines = &mut [None; ASKED_TOGETHER][..ASKED_TOGETHER.min(runs.len() - first)];
+            (first..).zip(&mut *lines).for_each(|(at, line)| *line = ask(at));
+            // In a loop this short, the processor looks up all the lines' pages at once too.
+            std::hint::black_box(lines.iter().flatten().fold(0, |all, (_, line)| all | line[0]));
+            for (at, line) in (first..).zip(lines) {
+                if line.is_none_or(|(screen, line)| screen.passes(line, probe)) {
+                    passed.push(at);
+                }
+            }
+        }
+        passed
     }
 }

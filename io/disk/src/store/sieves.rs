@@ -65,11 +65,11 @@ impl Sieves {
 
     /// Also returns what all would take.
     fn plan<'a>(&self, version: &'a Version, tables: &Tables) -> (Vec<Choice<'a>>, usize) {
-        let mut choices = Vec::new();
+        let (mut choices, absent) = (Vec::new(), tables.absences.part());
         for (space, runs) in SPACES.into_iter().zip(&version.spaces) {
             choices.extend(runs.iter().enumerate().map(|(at, run)| {
                 let weight = match space {
-                    Space::Data if !tables.absences.are_common() => f64::from(at > 0) * PRESENT_KEYS_WEIGHT,
+                    Space::Data => absent + (1.0 - absent) * f64::from(at > 0) * PRESENT_KEYS_WEIGHT,
                     _ => 1.0,
                 };
                 let filter_bytes = run.tables().map(|table| table.filter_bytes).sum();

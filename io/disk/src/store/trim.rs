@@ -12,7 +12,7 @@ use std::sync::Arc;
 use countersign_types::disk::Space;
 
 use super::manifest::Version;
-use super::rest::{Haste, Rest};
+use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::table::{Facts, Tables};
@@ -135,7 +135,7 @@ fn rewrite(shared: &Shared, uncached: &Tables, space: Space, run: &Run, id: u64)
         writer.sweep = piece.table.facts.sweep();
         for entry in uncached.scan(&piece.table, piece.span(), false) {
             writer.add(entry?.row())?;
-            rest.take_if_due(writer.written_bytes, || Haste::of(false, shared.is_awaited(space)));
+            rest.take_if_due(writer.written_bytes, || shared.is_awaited(space));
         }
     }
     writer.keep()

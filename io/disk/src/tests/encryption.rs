@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::machine::{DIR, Machine, Process, SECRET, seeds};
 use super::*;
+use crate::encryption::TAG_BYTES;
 use crate::encryption::envelope::HEADER_BYTES;
 use crate::file_system::Access;
 use crate::{DirFiles, keys_in_use, read_set_aside};
@@ -187,8 +188,10 @@ fn disks_that_are_cloned_or_put_back_never_encrypt_alike() {
         // Headers and padding are mostly zeros, and are not encrypted.
         let new = pieces.difference(&old).filter(|piece| piece.iter().filter(|&&byte| byte == 0).count() < 8);
         // The piece across a list's old end may hold no more that is new than a record's plain header.
-        let ends =
-            before.values().map(|file| file.as_chunks::<64>().1).filter(|end| end.len() >= 64 - HEADER_BYTES);
+        let ends = before
+            .values()
+            .map(|file| file.as_chunks::<64>().1)
+            .filter(|end| end.len() >= 64 - (HEADER_BYTES - TAG_BYTES));
         let new = new.filter(|piece| !ends.clone().any(|end| piece.starts_with(end)));
         assert!(new.clone().count() > 3000 && new.clone().all(|piece| seen.insert(**piece)));
     }

@@ -79,6 +79,23 @@ fn a_flipped_bit_loses_at_most_the_span_of_one_block() {
 }
 
 #[test]
+fn tables_that_are_opened_side_by_side_lose_only_the_one_that_is_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, random) = (open_store(dir.path()), &mut seeded(0));
+    (0..ROWS).for_each(|number| store.put(Space::Data, key(number), Some(noise(random, 1000).into())));
+    store.put(Space::Meta, key(0), Some(vec![2].into()));
+    checkpoint(&mut store);
+    let expected = contents(&mut store, Space::Data).unwrap();
+    drop(store);
+    assert_eq!(rows_lost(dir.path(), &expected, false), 0);
+
+    let tables = data_tables(dir.path());
+    assert!(tables.len() >= 3 * crate::limits::TABLES_PER_OPENER, "{} tables", tables.len());
+    fs::remove_file(&tables[tables.len() / 2]).unwrap();
+    assert!((1..100).contains(&rows_lost(dir.path(), &expected, true)));
+}
+
+#[test]
 fn no_mix_of_damage_brings_back_an_older_row() {
     let (original, expected) = layered_store();
     for seed in 0..60 {
@@ -302,6 +319,8 @@ fn a_read_that_would_wait_for_the_disk_says_so_until_a_job_has_made_it() {
     let mut cold = None;
     wait_until(|| {
         let mut store = open_store(dir.path());
+        // Reading the filters drops their pages from the kernel's cache, and the last rows share one of those.
+        wait_until(|| store.sieve_bytes() > 0);
         let evict = || {
             for table in files_in(&dir.path().join("store"), ".table") {
                 rustix::fs::fadvise(File::open(table).unwrap(), 0, None, rustix::fs::Advice::DontNeed)

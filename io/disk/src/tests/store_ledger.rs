@@ -194,3 +194,35 @@ fn a_balance_is_read_without_the_blocks_of_its_records() {
         .for_each(|account| assert_eq!(store.get(Space::Data, &record(account, 0)), Ok(Some("100".into()))));
     assert!(store.get(Space::Data, &record(1, 1)).is_err());
 }
+
+#[test]
+fn a_scan_heeds_what_both_buffers_have_deleted_and_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (open_store(dir.path()), MemoryDisk::default().store());
+    let mut change = |store: &mut DirStore, layer: u64| {
+        for store in [store as &mut dyn Store, &mut model] {
+            store.delete_older(&Span::default(), [0, 6, 2][layer as usize]);
+            for space in [Space::Data, Space::Once] {
+                store.delete_span(space, &Span { start: key(20 * layer), end: Some(key(20 * layer + 30)) });
+                for number in (0..100).step_by(1 + 3 * layer as usize) {
+                    store.write(space, &key(number), Some(&dated(number % 10 + layer)));
+                }
+            }
+        }
+    };
+    change(&mut store, 0);
+    checkpoint(&mut store);
+    change(&mut store, 1);
+    let hang = dir.path().join(crate::faults::HANG_SYNC);
+    std::fs::write(&hang, "").unwrap();
+    store.checkpoint();
+    change(&mut store, 2);
+    let scans = |rows: &mut dyn Rows| {
+        [Space::Data, Space::Once].map(|space| {
+            [false, true].map(|reverse| scan(rows, space, &Span::default(), reverse, usize::MAX))
+        })
+    };
+    let found = scans(&mut store);
+    std::fs::remove_file(hang).unwrap();
+    assert_eq!(found, scans(&mut model));
+}

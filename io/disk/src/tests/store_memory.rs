@@ -46,3 +46,18 @@ fn cached_rows_give_way_to_the_node_and_the_store_says_when_that_is_not_enough()
     };
     assert_eq!([cede(0), cede(MEMORY_BYTES)], [(true, false), (false, true)]);
 }
+
+#[test]
+fn cached_rows_give_way_to_a_buffer_that_is_past_its_share_until_it_is_saved() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open_store(dir.path());
+    let caches = |store: &mut DirStore| {
+        store.checkpointed().unwrap();
+        (0..200).for_each(|number| store.put(Space::Data, key(number), Some(vec![7; 200].into())));
+        (0..200).filter(|&number| store.get_cached(Space::Data, &key(number)).is_some()).count() > 100
+    };
+    store.put(Space::Kept, key(0), Some(vec![7; MEMORY_BYTES].into()));
+    assert!(!caches(&mut store));
+    checkpoint(&mut store);
+    assert!(caches(&mut store));
+}

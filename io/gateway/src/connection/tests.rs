@@ -9,6 +9,9 @@ use countersign_types::encoded::EncodedCommand;
 use super::*;
 use crate::limits::{READ_BYTES, SWEEP_EVERY_MS};
 
+/// Two round trips serve 17 pairs of a write and a read, so this makes each pair take 20 ms.
+const SLOW_TRIP_MS: Option<Millis> = Some(170);
+
 /// A connection that is logged in, and its client's end.
 struct Pair {
     service: Service,
@@ -257,7 +260,7 @@ fn a_deep_pipeline_is_slowed_unless_its_client_would_time_out_and_resend_it() {
     ] {
         let mut pair = Pair::of(name, version);
         let replies =
-            pair.run(&"INCR a\r\nSTRLEN a\r\n".repeat(PAIRS), 0..=within_ms.unwrap_or(30_000), Some(10));
+            pair.run(&"INCR a\r\nSTRLEN a\r\n".repeat(PAIRS), 0..=within_ms.unwrap_or(30_000), SLOW_TRIP_MS);
         assert_eq!(replies.len(), 2 * PAIRS, "{name} {version}");
         let served = replies.iter().take_while(|reply| *reply == "+OK").count();
         assert!(served >= within_ms.map_or(2 * PAIRS, |ms| ms as usize / 25), "{name} {version}: {served}");
@@ -269,7 +272,7 @@ fn a_wait_that_has_ended_counts_toward_no_later_pipeline() {
     let mut pair = Pair::of("go-redis(,go1.26)", "9.24.1");
     for began_ms in [0, 3_500, 60_000] {
         assert_eq!(
-            pair.run(&"INCR a\r\nSTRLEN a\r\n".repeat(100), began_ms..=began_ms + 3_490, Some(10)),
+            pair.run(&"INCR a\r\nSTRLEN a\r\n".repeat(100), began_ms..=began_ms + 3_490, SLOW_TRIP_MS),
             ["+OK"; 200]
         );
     }
@@ -323,23 +326,24 @@ fn a_shorter_wait_for_the_router_comes_off_a_requests_time() {
     assert!(pair.run("", 3_000..=4_000, None)[0].starts_with("-UNKNOWN"));
 }
 
-/// Each pair takes two round trips, so in 4 s the session takes only a few hundred.
+/// In 4 s the session takes only a few hundred.
 #[test]
 fn redis_py_can_finish_writing_a_slow_pipeline_in_time() {
     const PAIRS: usize = 2_000;
     let input = format!("INCR {0}\r\nSTRLEN {0}\r\n", "a".repeat(500)).repeat(PAIRS);
     let mut pair = Pair::of("redis-py", "8.2.1");
     let before = pair.connection.stream.delivered_bytes();
-    pair.run(&input, 0..=3_990, Some(10));
+    pair.run(&input, 0..=3_990, SLOW_TRIP_MS);
     assert_eq!(pair.connection.stream.delivered_bytes() - before, input.len() as u64);
-    let replies = Pair::of("redis-py", "8.2.1").run(&input, 0..=60_000, Some(10));
+    let replies = Pair::of("redis-py", "8.2.1").run(&input, 0..=60_000, SLOW_TRIP_MS);
     assert_eq!((replies.len(), replies.iter().position(|reply| reply != "+OK")), (2 * PAIRS, None));
 
     // With no room to keep the rest, that is refused.
     let mut pair = Pair::of("redis-py", "8.2.1");
     pair.service.set_buffered_bytes(450 << 20);
-    let replies = pair.run(&input, 0..=4_900, Some(10));
+    let replies = pair.run(&input, 0..=4_900, SLOW_TRIP_MS);
     assert!(replies.len() == 2 * PAIRS && replies[0] == "+OK", "{}", replies.len());
+    assert!(replies[2 * PAIRS - 1].starts_with("-TRYAGAIN"), "{}", replies[2 * PAIRS - 1]);
 }
 
 #[test]

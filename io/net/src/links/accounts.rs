@@ -115,3 +115,22 @@ impl Stopwatch {
         if elapsed <= TRUSTED_WALL_TIME { elapsed } else { elapsed.min(self.lap()) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node that is not told takes a flood for its own slowness, and sits out.
+    #[test]
+    fn a_flooding_peer_gets_short_turns_and_is_called_demanding() {
+        let [mut peer, mut router] = [Role::Node, Role::Router].map(|role| Account::new(role, Role::Node));
+        assert!(peer.credit(0) < router.credit(0));
+        let is_demanding = |account: &mut Account, second: Millis, percent: u64| {
+            let each_ms = Duration::from_micros(10 * percent);
+            (0..1_000).any(|ms| account.is_demanding(1_000 * second + ms, each_ms))
+        };
+        assert!(!is_demanding(&mut peer, 0, 10));
+        assert!(is_demanding(&mut peer, 1, 50));
+        assert!(!is_demanding(&mut router, 1, 50));
+    }
+}

@@ -207,6 +207,9 @@ impl Links {
         match link.outgoing.push(protocol, message) {
             Ok(bytes) => {
                 link.spaced.note_queued(message);
+                if self.routes.len() > MANY_LINKS {
+                    link.congestion.note_queued(message);
+                }
                 let now = self.steady_ms;
                 self.account(to.id).charge_for_sending(now, bytes);
                 self.list_to_write(slot);

@@ -65,7 +65,10 @@ impl Spacing {
         }
         (link.spaced.written_ms, link.spaced.is_waiting) = (now_ms, false);
         self.writes = self.writes.wrapping_add(1);
-        if self.writes.is_multiple_of(WRITES_PER_TIMING) && link.deadline.is_none() {
+        if self.writes.is_multiple_of(WRITES_PER_TIMING)
+            && link.deadline.is_none()
+            && !link.congestion.is_timing()
+        {
             link.wants_probe = true;
             link.spaced.timed_since_ms.get_or_insert(now_ms);
         }

@@ -197,7 +197,11 @@ impl Links {
                     deliver(from, Input::Event(LinkEvent::Refused(breach)));
                 }
                 (Some(Frame::Probe), _) => link.owes_answer = true,
-                (Some(Frame::Answer), _) => self.spacing.note_answer(link, self.steady_ms),
+                (Some(Frame::Answer), _) => {
+                    self.spacing.note_answer(link, self.steady_ms);
+                    link.congestion.note_answer(self.now);
+                }
+                (Some(Frame::Congested), _) => link.congestion.note_warning(self.now),
                 _ => break,
             }
             if rest.is_empty() || Instant::now() >= deadline {

@@ -100,6 +100,11 @@ impl Sectors {
         copy
     }
 
+    pub(crate) fn duplicate(&self) -> Self {
+        let seed = self.state().changes;
+        self.copy(&self.turns, seed)
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }

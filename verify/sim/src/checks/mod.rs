@@ -31,9 +31,11 @@ impl World<'_> {
     pub fn check_message(&mut self, from: ProcessId, to: ProcessId, message: &Message) -> Verdict {
         self.log.note_votes(message);
         match message {
-            Message::Chain(_) | Message::Replica(ReplicaMessage::Notes { .. })
+            Message::Chain(_) if self.scenario.lying_node == Some(from) => Ok(()),
+            Message::Replica(ReplicaMessage::Notes { notes, .. })
                 if self.scenario.lying_node == Some(from) =>
             {
+                notes.iter().for_each(|note| self.ranges.note_liars_word(&note));
                 Ok(())
             }
             Message::Chain(ChainMessage::Notices(notices)) => {

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_node::{CopyView, Node};
 use countersign_types::dispute::DisputeStep;
+use countersign_types::feed::Stamp;
 use countersign_types::order::{Order, Seat, Shape, Step, Task};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
-use countersign_types::wire::replica::{Action, Body, Note};
-use countersign_types::{CopyId, ProcessId, RangeId, Role, Span, Version};
+use countersign_types::wire::replica::{Action, Body, Note, Summary};
+use countersign_types::{CopyId, Hash, ProcessId, RangeId, Role, Span, Version};
 
 use super::Log;
 use crate::world::World;
@@ -49,6 +50,8 @@ struct History {
     merges: BTreeMap<Version, Span>,
     /// The newest version that each copy has been ready at.
     reached: BTreeMap<CopyId, Version>,
+    /// The stamp of the copies that have applied the log with this hash.
+    stamps: BTreeMap<(Index, Hash), Stamp>,
 }
 
 #[derive(Default)]
@@ -92,6 +95,15 @@ impl Ranges {
     pub fn note_reached(&mut self, twin: &Node) {
         twin.copies()
             .for_each(|view| self.histories.entry(view.shape.range).or_default().note_reached(&view));
+    }
+
+    /// No leader can tell whether a liar that consents to a removal has caught up.
+    pub(super) fn note_liars_word(&mut self, note: &Note) {
+        if let (Body::Consent { version, step: Step::Remove { .. }, .. }, Some(history)) =
+            (&note.body, self.histories.get_mut(&note.range))
+        {
+            history.reached.entry(note.from).and_modify(|reached| *reached = (*version).max(*reached));
+        }
     }
 
     /// The last entry that any copy has applied.
@@ -148,6 +160,14 @@ impl History {
             let reached = self.reached.entry(view.copy).or_default();
             *reached = view.shape.version.max(*reached);
         }
+    }
+
+    /// Copies that differ in their stamps can agree on no image, and on no record for the change feed.
+    fn check_stamp(&mut self, id: ProcessId, summary: &Summary) -> Verdict {
+        let Summary { applied, chain, stamp, ref shape, .. } = *summary;
+        let (known, range) = (*self.stamps.entry((applied.index, chain)).or_insert(stamp), shape.range);
+        ensure!(known == stamp, "node {} has {stamp:?} for {known:?} at {applied:?} of range {range}", id.0);
+        Ok(())
     }
 
     /// Returns whether the shape is new.
@@ -242,6 +262,7 @@ impl World<'_> {
             if has_strayed {
                 continue;
             }
+            history.check_stamp(id, node.summary(glance.range).expect("it has a copy"))?;
             if history.check_shape(&self.log, view.shape)? {
                 news.push((
                     if view.shape.is_frozen { "ranges frozen" } else { "memberships" },
@@ -281,9 +302,13 @@ impl World<'_> {
             let (program, mut store) = (self.process(node).node(), self.process(node).disk.store());
             let ranges =
                 program.into_iter().flat_map(|it| it.copies().map(move |copy| (it, copy.shape.range)));
-            for (range, sessions) in
-                Vec::from_iter(ranges.map(|(it, range)| (range, it.sessions(range, &mut store))))
-            {
+            let state =
+                |(it, range): (&Node, _)| (range, it.sessions(range, &mut store), it.summary(range).cloned());
+            for (range, sessions, summary) in Vec::from_iter(ranges.map(state)) {
+                self.trace(format_args!(
+                    "node {} ends with the summary of range {range}: {summary:?}",
+                    node.0
+                ));
                 self.trace(format_args!("node {} ends with sessions of range {range}: {sessions:?}", node.0));
             }
             for space in countersign_kv::SPACES {

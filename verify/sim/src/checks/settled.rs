@@ -138,7 +138,7 @@ impl World<'_> {
 impl Process {
     /// What its store holds, with the locks that it has yet to write there.
     pub(super) fn contents(&self, space: Space, span: &Span) -> BTreeMap<Bytes, Bytes> {
-        let mut contents = self.disk.contents(space);
+        let mut contents = self.disk.contents_within(space, span);
         contents.extend(
             self.node().filter(|_| space == Space::Locks).into_iter().flat_map(|it| it.unstored_locks()),
         );

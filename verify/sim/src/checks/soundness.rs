@@ -16,7 +16,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use countersign_kv as kv;
 use countersign_node::{CopyView, Node};
-use countersign_types::disk::{Rows, Space};
+use countersign_types::disk::Space;
 use countersign_types::dispute::Dispute;
 use countersign_types::order::{Order, Shape, Task};
 use countersign_types::wire::raft::Index;
@@ -308,8 +308,8 @@ impl World<'_> {
             self.process(node).node().filter(|_| self.soundness.is_open()).into_iter().flat_map(Node::copies)
         {
             // A learner breaks no tie however good its data is, so an unchecked one excuses nothing.
-            let votes = self.ranges.newest(copy.shape.range).unwrap_or(copy.shape).has_voter(node);
-            unchecked.extend((!copy.checked).then(|| (copy.shape.span.clone(), votes)));
+            let votes = || self.ranges.newest(copy.shape.range).unwrap_or(copy.shape).has_voter(node);
+            unchecked.extend((!copy.checked).then(|| (copy.shape.span.clone(), votes())));
             missed.extend(self.has_lost_a_voter(copy.shape).then(|| copy.shape.span.clone()));
         }
         let Some(episode) = self.soundness.open_mut() else { return };
@@ -508,16 +508,12 @@ impl World<'_> {
                 .hash(&mut hasher);
             let is_readable = kv::SPACES.into_iter().all(|space| {
                 let span = kv::span_in(space, &copy.shape.span);
-                if space == Space::Locks {
-                    process.contents(space, &span).hash(&mut hasher);
+                let print = process.disk.fingerprint(space, &span).ok();
+                match space {
+                    Space::Locks => process.contents(space, &span).hash(&mut hasher),
+                    _ => print.hash(&mut hasher),
                 }
-                let mut visit = |key: &[u8], value: Option<&[u8]>| {
-                    value
-                        .filter(|_| space != Space::Locks)
-                        .inspect(|value| (space as u8, key, value).hash(&mut hasher));
-                    true
-                };
-                process.disk.store().scan(space, &span, false, &mut visit).is_ok()
+                print.is_some()
             });
             process.disk.take_work();
             if is_readable {

@@ -15,8 +15,8 @@ const UNDIVIDED_ROWS: usize = 2 * BATCH_KEYS;
 
 impl World<'_> {
     pub fn check_turn(&mut self, id: ProcessId) -> Verdict {
-        let Work { rows, cold_reads } = self.process(id).disk.take_work();
-        if self.scenario.lying_node == Some(id) {
+        let Work { rows, cold_reads, .. } = self.process(id).disk.take_work();
+        if self.scenario.lying_node == Some(id) || self.process(id).real_disk.is_some() {
             return Ok(());
         }
         // A settlement is not divided either.

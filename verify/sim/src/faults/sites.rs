@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use countersign_types::order::Task;
+use countersign_types::order::{Cause, Order, Task};
 use countersign_types::{Charter, ProcessId, Role};
 use rand::RngExt;
 
@@ -16,6 +16,8 @@ use crate::{Micros, Mode, Random, SECOND, Verdict};
 const SITES: [&str; 3] = ["east", "west", "north"];
 /// A stalled node is skipped for ten times the charter's time, and the moves home come after that.
 const SPREAD_WITHIN: Micros = 120 * SECOND;
+/// Until approvers have missed a node's heartbeats and said so, an honest coordinator may go on balancing.
+const SUSPECTED_WITHIN: Micros = 2 * SECOND;
 
 /// The first site has two approvers, so its loss stops the log too. Routers stand outside, with their clients.
 fn give_sites(charter: &mut Charter) {
@@ -89,11 +91,19 @@ impl World<'_> {
             _ => site.iter().try_for_each(|&id| self.stop(id, how.ends_with("crash")))?,
         }
         self.transfers.note_failure();
+        let suspected_by = self.time + SUSPECTED_WITHIN;
         if let Some(lack) = self.probe(|_| true, FAILOVER)? {
             return Err(format!("W1: 2 s after the site {name} was lost, {lack}"));
         }
         let stay = self.random.random_range(0..4 * self.scenario.dead_after());
-        self.run_for(stay)?;
+        let unaware = stay.min(suspected_by.saturating_sub(self.time));
+        self.run_for(unaware)?;
+        let is_balance = |order: &&Order| matches!(order.task, Task::Move { cause: Cause::Balance, .. });
+        let leaves_one = |order: &&Order| {
+            self.log.map.voters(order.range).iter().filter(|seat| site.contains(&seat.node)).count() > 1
+        };
+        let unwitting = Vec::from_iter(self.log.map.orders().filter(is_balance).filter(leaves_one).cloned());
+        self.run_for(stay - unaware)?;
         let map = &self.log.map;
         let dead = site.iter().find(|&&node| map.is_dead(node) && map.copies_on(node) > 0);
         ensure!(dead.is_none(), "R9: {dead:?} of the lost site is declared dead");
@@ -103,7 +113,8 @@ impl World<'_> {
             }
             _ => false,
         };
-        ensure!(!map.orders().any(|order| leaves(&order.task)), "R5: a copy is leaving the lost site");
+        let leaving = map.orders().find(|order| leaves(&order.task) && !unwitting.contains(order));
+        ensure!(leaving.is_none(), "R5: a copy is leaving the lost site: {leaving:?}");
         self.end_trouble()?;
         self.harm.expect_deaths(self.time);
         self.run_for(HEARD_WITHIN)

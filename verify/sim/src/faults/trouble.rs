@@ -273,6 +273,9 @@ impl World<'_> {
     /// The power may fail before the stop is on disk.
     pub fn stop_cleanly(&mut self, id: ProcessId) -> Verdict {
         let (is_synced, process) = (self.random.random_ratio(7, 8), self.process_mut(id));
+        if process.program.is_some() && (!is_synced || process.disk.is_hung()) {
+            process.disk.halt();
+        }
         match process.program.take() {
             Some(Program::Node(node)) => drop(node.stop()),
             Some(_) => {}

@@ -76,6 +76,11 @@ impl World<'_> {
         let reports: &[Kind] = match self.random.random_range(0..13) {
             0..2 => return self.lose(vec![node]),
             2 => return self.lose(self.rack_of(node)),
+            3 | 6 | 7 | 12 if self.process(node).real_disk.is_some() => {
+                self.stop(node, closes_links)?;
+                self.flip_a_bit(node);
+                &[Kind::DiskOld, Kind::DiskDamaged]
+            }
             3 | 12 => {
                 // A node that finds the entry stops, and may find it again on its disk.
                 if self.alter_entry(node)? {

@@ -361,14 +361,18 @@ impl Names<'_> {
             Event::Died(node) => self.deed("died", [], [node], ""),
             Event::Revived(node) => self.deed("revived", [], [node], ""),
             Event::Amended(number) => self.deed("amended", [], [], format!("charter {number} is in force")),
-            Event::Finished { range, ending: Ending::Moved } => self.deed("moved", [range], [], ""),
-            Event::Finished { range, ending: Ending::Split { child, .. } } => {
+            Event::Finished { range, ending: Ending::Moved, removed, added } => {
+                let [to, from] = [added, removed].map(|node| self.all(node).concat());
+                let detail = format!("added [{to}], removed [{from}]");
+                self.deed("moved", [range], removed.into_iter().chain(added), detail)
+            }
+            Event::Finished { range, ending: Ending::Split { child, .. }, .. } => {
                 self.deed("divided", [range, child], [], "")
             }
-            Event::Finished { range, ending: Ending::Merged { upper } } => {
+            Event::Finished { range, ending: Ending::Merged { upper }, .. } => {
                 self.deed("merged", [range, upper], [], "")
             }
-            Event::Finished { range, ending: Ending::Abandoned { .. } } => {
+            Event::Finished { range, ending: Ending::Abandoned { .. }, .. } => {
                 self.deed("abandoned", [range], [], "")
             }
             Event::Stalled { range, node } => self.deed("stalled", [range], [node], ""),
@@ -422,4 +426,40 @@ pub fn show(records: &[Record]) {
         rows,
     );
     say("");
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_testbed::Testbed;
+    use countersign_types::order::{Cause, Order};
+
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_move_names_the_dead_voter_that_went_in_place_of_its_source() {
+        let mut log = Testbed::new(8, 8, 400);
+        let map = &log.map;
+        let moves_of = |range| {
+            let (remove, cause) = (map.voters(range)[0].node, Cause::Balance);
+            let to = move |node| Move {
+                range,
+                version: 0,
+                add: vec![node].into(),
+                remove: vec![remove].into(),
+                cause,
+            };
+            map.window(range).into_iter().map(to)
+        };
+        let wanted = map.ranges().flat_map(moves_of).find(|it| map.check_move(it).is_ok()).unwrap();
+        let (dead, destination) = (map.voters(wanted.range)[1], wanted.add[0]);
+        let mut order = log.propose(vec![Command::Move(wanted)]).orders.remove(0);
+        log.kill(&[dead.node]);
+        let Order { task: Task::Move { remove, .. }, .. } = &mut order else { panic!() };
+        *remove = Some(dead);
+
+        let events = log.close([log.done(&order)]).events;
+        let names = Names(log.map.charter());
+        let deed = names.event(&events[0]);
+        assert_eq!((deed.action, deed.nodes), ("moved", names.all([dead.node, destination])));
+    }
 }

@@ -3,6 +3,7 @@
 //! It keeps no record of its progress. A process is done if it has run for less time than the roll has, so any machine
 //! can resume a roll, and a command that restarted nothing is noticed.
 
+mod descendants;
 pub mod lease;
 mod steps;
 
@@ -18,8 +19,10 @@ use countersign_net::now;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::wire::roll::{Roll, Running};
 use countersign_types::{Member, Millis, ProcessId, Role};
+use rustix::process::Pid;
 use serde_json::json;
 
+use self::descendants::kill_with_descendants;
 use self::lease::Lease;
 use self::steps::Step;
 use super::can_stop;
@@ -58,6 +61,7 @@ pub struct Args {
 
 pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Args) -> Result<()> {
     ensure!(exec.as_ref().is_none_or(|it| !it.trim().is_empty()), "--exec is empty");
+    ensure!(!within.is_zero(), "--within leaves the command no time");
     let mut panel = access.connect()?;
     let ledger = panel.ledger()?;
     let charter = ledger.map().charter().clone();
@@ -240,8 +244,8 @@ fn finish(mut child: Child, began: Instant, within: Duration) -> Result<()> {
         }
         if began.elapsed() >= within {
             // Left running, it might restart its process in the middle of a later step.
-            child.kill()?;
-            bail!("did not end in time, and was killed; check that nothing that it began still runs");
+            kill_with_descendants(Pid::from_child(&child));
+            bail!("did not end in time, and was killed; check that nothing that it began goes on elsewhere");
         }
         std::thread::sleep(LOOK_EVERY);
     }

@@ -354,7 +354,9 @@ impl Images {
         );
         sources.sort_by_key(|seat| Some(*seat) != leader);
         let receiver = Box::new(Receiver::new(round.hold.nonce, manifest, sources));
-        if let Stage::Asking(round) = std::mem::take(&mut self.stage) {
+        if let Stage::Asking(mut round) = std::mem::take(&mut self.stage) {
+            // Manifests can overtake the leader's choice, and a new leader must not choose again.
+            round.hold.at.get_or_insert(manifest.at);
             self.stage = Stage::Pulling(round, receiver);
             self.weigh(copy, manifest, turn);
         }

@@ -1,10 +1,16 @@
 //! Ranges that stop or are disturbed, although a majority of their voters run and hear each other.
 
-use countersign_types::Role;
-use countersign_types::command::Op;
+use countersign_types::command::{Op, Write};
 use countersign_types::disk::{Space, Store};
+use countersign_types::sessions::PAGE_SERIES;
+use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice};
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Message, ProcessId, Role, Span, Standing};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, bytes, found};
+use crate::altered::bodies;
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, LOG_BYTES, bytes, found};
+use crate::moves::has_entries;
+use crate::parting::{far_claim, forge};
 
 /// A client tries for about 30 s.
 #[track_caller]
@@ -72,4 +78,172 @@ fn known_issue_a_key_that_is_wrong_on_the_leader_is_served_while_both_followers_
     cluster.slow_reads.clear();
     cluster.assert_holds("k");
     assert_eq!(meanwhile, found("k"), "the key waits");
+}
+
+/// Two leaders in a row fail before they have sent an entry. The third copy fetches the first one's as it recovers, and
+/// then all restart. So two copies may have confirmed an entry that the best log lacks.
+fn restart_amid_two_short_terms() -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    let voters @ [first, followers @ ..] = cluster.voters();
+    cluster.write("a");
+    cluster.lose(has_entries);
+    cluster.submit(1, Op::Set { key: bytes("a"), value: bytes("stranded") });
+    cluster.run(60);
+    cluster.crash(cluster.with_role(Role::Router)[1]);
+    cluster.crash(first);
+    let leads = |it: &Cluster, node| it.copy(node, FIRST).unwrap().leads;
+    cluster.run_until("another led", |it| followers.iter().any(|&node| leads(it, node)));
+    let third = followers.into_iter().find(|&node| !leads(&cluster, node)).unwrap();
+    followers.into_iter().for_each(|node| cluster.crash(node));
+    cluster.lose(|sent| bodies(sent).iter().any(|it| matches!(it, Body::Raft(RaftMessage::Vote { .. }))));
+    [first, third].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_until("it recovered", |it| it.copy(third, FIRST).is_some_and(|copy| copy.ready));
+    [first, third].into_iter().for_each(|node| cluster.stop(node));
+    cluster.heal();
+    voters.into_iter().for_each(|node| cluster.start(node));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_range_needs_no_operator_after_restarts_amid_two_short_terms() {
+    assert_serves(&mut restart_amid_two_short_terms());
+}
+
+#[test]
+fn a_range_that_has_restarted_amid_two_short_terms_asks_for_operators_and_goes_on_at_their_word() {
+    let mut cluster = restart_amid_two_short_terms();
+    cluster.run(10_000);
+    cluster.sign_for_missing_writes();
+    assert_serves(&mut cluster);
+    cluster.assert_holds("a");
+}
+
+/// A leader gives one follower a fork. That one restarts, and the liar tells it that it had noted the fork. Operators then
+/// empty the liar's disk and run the honest program under its key, and the follower hands that note back for good.
+fn empty_a_liar_that_has_forked() -> (Cluster, ProcessId) {
+    let mut cluster = Cluster::new(4, 1);
+    let [liar, forked, _] = cluster.voters();
+    cluster.write("a");
+    let after = cluster.copy(forked, FIRST).unwrap().last;
+    let entries = vec![Entry::new(Position { index: after.index + 1, ..after }, Default::default())].into();
+    let fork = Slice { after, entries, commit: after.index, held: 0, oldest: true };
+    forge(&mut cluster, [liar, forked], FIRST, after.term, RaftMessage::Append(fork));
+    cluster.deliver_all();
+    cluster.crash(forked);
+    cluster.outrun_the_logs("b");
+    let last = cluster.copy(liar, FIRST).unwrap().last;
+    cluster.start(forked);
+    // This has the honest program tell that lie.
+    forge(&mut cluster, [forked, liar], FIRST, last.term, far_claim(after));
+    cluster.run(500);
+    cluster.crash(liar);
+    cluster.disk(liar).wipe();
+    cluster.start(liar);
+    cluster.run(20_000);
+    cluster.sign_for_missing_writes();
+    (cluster, liar)
+}
+
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_range_goes_on_at_operators_word_once_its_liar_is_emptied() {
+    assert_serves(&mut empty_a_liar_that_has_forked().0);
+}
+
+#[test]
+fn a_range_goes_on_once_its_emptied_liar_is_revoked() {
+    let (mut cluster, liar) = empty_a_liar_that_has_forked();
+    cluster.crash(liar);
+    let [_, forked, _] = cluster.voters();
+    cluster.run_until("it died", |it| it.map().is_dead(liar));
+    cluster.amend(|charter| {
+        charter.vouched_starts.clear();
+        charter.members[usize::from(liar.0)].standing = Standing::Retired
+    });
+    cluster.sign_for_single_sources(&[forked]);
+    assert_serves(&mut cluster);
+    cluster.assert_holds("a");
+}
+
+/// The restarted node confirms nothing until approvers miss the newcomer too. It works the read out before then, on two other
+/// voters' word, and drops its confirmation. So the read waits until its router sends it again.
+#[test]
+#[should_panic(expected = "a read is late")]
+fn known_issue_a_long_read_waits_no_longer_than_its_range_when_a_voter_restarts_beside_a_failed_newcomer() {
+    let value = "v".repeat(300 << 10);
+    let answered_ms = |sent_ms| {
+        let mut cluster = Cluster::new(4, 1);
+        let ([_, restarted, leaving], newcomer) = (cluster.voters(), cluster.spare());
+        cluster.set("k", &value);
+        cluster.drain(leaving);
+        cluster.run_until("it had joined", |it| it.copy(restarted, FIRST).unwrap().shape.joint.is_some());
+        cluster.crash(newcomer);
+        cluster.write("a");
+        cluster.restart(restarted);
+        let since = cluster.now_ms();
+        cluster.run(sent_ms);
+        cluster.submit(0, Op::Get { key: bytes("k") });
+        assert!(cluster.await_result(0) == found(&value));
+        cluster.now_ms() - since
+    };
+    let times = [200, 400, 600, 800, 1_000, 1_200, 1_400, 1_600, 1_800].map(answered_ms);
+    assert!(times.is_sorted_by(|earlier, later| *earlier <= later + 300), "a read is late: {times:?}");
+}
+
+/// Each new copy has a rate of repair of its own, so two together would take no longer than one.
+#[test]
+#[should_panic(expected = "one waits for the other")]
+fn known_issue_a_range_that_lacks_two_copies_makes_them_together() {
+    let mut cluster = Cluster::new(5, 1);
+    cluster.outrun_the_logs("a");
+    cluster.lose(|sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_))));
+    cluster.amend(|charter| charter.limits.copies = 5);
+    let copies = |it: &Cluster| it.with_role(Role::Node).iter().filter_map(|&id| it.copy(id, FIRST)).count();
+    cluster.run_until("one had begun", |it| copies(it) > 3);
+    cluster.run(1_000);
+    let begun = copies(&cluster);
+    cluster.heal();
+    cluster.run_until("both had joined", |it| it.map().voters(FIRST).len() == 5);
+    assert_eq!(begun, 5, "one waits for the other");
+}
+
+/// A start works out a checkpoint's unapplied entries before it discards the copies that damage has hit. Here one repeats a
+/// write, so the node looks for its reply in the lost page.
+#[test]
+#[should_panic(expected = "a page of remembered replies is missing")]
+fn known_issue_a_node_starts_without_the_page_of_replies_that_an_unapplied_repeat_needs() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([leader, ..], value) = (cluster.voters(), "v".repeat(LOG_BYTES));
+    let pages = Span::prefixed(&[PAGE_SERIES]);
+    cluster.set("k", &value);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(_)));
+    cluster.submit(0, Write::Take { key: bytes("k") }.into());
+    let write = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&write);
+    cluster.run_until("it paged the reply out", |it| {
+        !it.disk(leader).contents_within(Space::Kept, &pages).is_empty()
+    });
+    cluster.deliver_all();
+
+    cluster.lose(|sent| matches!(sent.message, Message::Client(_)) || has_entries(sent));
+    let last = cluster.copy(leader, FIRST).unwrap().last.index;
+    cluster.deliver_again(&write);
+    cluster.deliver_all();
+    assert_eq!(cluster.copy(leader, FIRST).unwrap().last.index, last + 1, "it has logged no repeat");
+    cluster.slow_checkpoints.insert(leader);
+    cluster.disk(leader).set_checkpoint_bytes(0);
+    cluster.run(40);
+    cluster.disk(leader).set_checkpoint_bytes(usize::MAX);
+    assert!(cluster.disk(leader).complete_checkpoint());
+    cluster.slow_checkpoints.clear();
+
+    cluster.disk(leader).damage_span(Space::Kept, pages);
+    cluster.crash(leader);
+    cluster.try_start(leader).expect("the node does not start");
+    cluster.heal();
+    cluster.run_until("it had an image", |it| {
+        it.copy(leader, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
+    });
+    assert_eq!(cluster.await_result(0), found(&value));
 }

@@ -18,8 +18,8 @@ use countersign_types::{Failure, Message, Millis, ProcessId, Role};
 
 use crate::cluster::{Cluster, Sent, bytes, found};
 
-const ALICE: &str = "{alice}balance";
-const BANK: &str = "{zenith}balance";
+pub const ALICE: &str = "{alice}balance";
+pub const BANK: &str = "{zenith}balance";
 
 /// Each account holds 100, and both routers have links to every node.
 fn two_ranges(nodes: usize) -> Cluster {
@@ -39,12 +39,12 @@ fn atomic(steps: impl Into<Vec<Step>>) -> Command {
     Command::One(Write::Steps { steps: steps.into() }.into())
 }
 
-fn pay(id: &str, amount: i64) -> Command {
+pub fn pay(id: &str, amount: i64) -> Command {
     let write = Write::Steps { steps: vec![adjust(ALICE, -amount), adjust(BANK, amount)] }.into();
     Command::One(Op::Once { id: bytes(id), write })
 }
 
-fn balances(balances: impl Into<Vec<i64>>) -> Result<Reply, Failure> {
+pub fn balances(balances: impl Into<Vec<i64>>) -> Result<Reply, Failure> {
     Ok(Reply::One(Value::Balances(balances.into())))
 }
 
@@ -54,7 +54,7 @@ fn get(key: &str) -> Command {
 
 /// Through the router that tests do not kill.
 #[track_caller]
-fn assert_balances(cluster: &mut Cluster, expected: [i64; 2]) {
+pub fn assert_balances(cluster: &mut Cluster, expected: [i64; 2]) {
     let held = [ALICE, BANK].map(|account| cluster.ask(1, get(account)));
     assert_eq!(held, expected.map(|balance| found(&balance.to_string())));
 }
@@ -75,12 +75,12 @@ fn is_forget(ask: &Ask) -> bool {
     matches!(ask, Ask::Forget(_))
 }
 
-fn is_finish(ask: &Ask) -> bool {
+pub fn is_finish(ask: &Ask) -> bool {
     matches!(ask, Ask::Finish(_))
 }
 
 /// The first router sends the command, and from now on every such step is lost. Returns the first.
-fn stop_at(cluster: &mut Cluster, command: Command, is_such: fn(&Ask) -> bool) -> Sent {
+pub fn stop_at(cluster: &mut Cluster, command: Command, is_such: fn(&Ask) -> bool) -> Sent {
     cluster.lost.clear();
     cluster.lose(move |sent| carries(sent, is_such));
     cluster.submit_command(0, command);
@@ -97,14 +97,14 @@ fn unfinished() -> Cluster {
 }
 
 /// The node's next start finds its locks in its store, and not by replaying its log.
-fn checkpoint(cluster: &mut Cluster, node: ProcessId) {
+pub fn checkpoint(cluster: &mut Cluster, node: ProcessId) {
     cluster.disk(node).set_checkpoint_bytes(1);
     cluster.ask(1, Command::One(Op::Set { key: bytes("a"), value: bytes("a") })).unwrap();
     cluster.run(1_000);
     cluster.disk(node).set_checkpoint_bytes(usize::MAX / 16);
 }
 
-fn first_router(cluster: &Cluster) -> ProcessId {
+pub fn first_router(cluster: &Cluster) -> ProcessId {
     cluster.with_role(Role::Router)[0]
 }
 
@@ -119,7 +119,7 @@ fn lock_rows(cluster: &Cluster) -> usize {
 
 /// Returns how long it took.
 #[track_caller]
-fn await_no_locks(cluster: &mut Cluster) -> Millis {
+pub fn await_no_locks(cluster: &mut Cluster) -> Millis {
     let began_ms = cluster.now_ms();
     cluster.run_until("nothing was left of any transaction", |cluster| lock_rows(cluster) == 0);
     cluster.now_ms() - began_ms

@@ -212,3 +212,16 @@ fn lengths_of_several_tags_do_not_count_their_values_toward_any_limit() {
         assert_eq!(reply, Ok(Reply::Each(values.clone())));
     }
 }
+
+#[test]
+fn the_limit_on_what_a_read_may_pass_holds_for_each_tag_and_not_for_their_range() {
+    let mut cluster = two_ranges(3);
+    for (name, expected) in [("{a#}", Value::Integer(18)), ("{b}#", Value::Fault(Fault::ReadsTooMuch))] {
+        let mut keys = Vec::from_iter((0..17).map(|at| bytes(&name.replace('#', &at.to_string()))));
+        for key in keys.clone() {
+            cluster.ask(0, Command::One(Op::Set { key, value: vec![0; 1 << 20].into() })).unwrap();
+        }
+        keys.push(bytes(BANK));
+        assert_eq!(cluster.ask(1, Command::One(Op::Exists { keys })), Ok(Reply::One(expected)));
+    }
+}

@@ -9,6 +9,8 @@ pub const BITS_PER_KEY: usize = 14;
 const LINE_BYTES: usize = 64;
 const BITS_SET: usize = 6;
 
+pub type LineBytes = [u8; LINE_BYTES];
+
 /// It is part of the format.
 pub fn hash(key: &[u8]) -> u64 {
     xxh3_64(key)
@@ -79,15 +81,14 @@ enum Layout {
 }
 
 #[repr(align(64))]
-struct Line([u8; LINE_BYTES]);
+struct Line(LineBytes);
 
 impl Sieve {
     pub fn new(fold: usize, filters: &[impl AsRef<[u8]>]) -> Self {
         let (mut lines, mut places) = (Vec::new(), Vec::new());
         for filter in filters.iter().map(AsRef::as_ref) {
             places.push((lines.len() as u32, filter.len() as u32));
-            let join =
-                |all: [u8; LINE_BYTES], line: &[u8; LINE_BYTES]| std::array::from_fn(|at| all[at] | line[at]);
+            let join = |all: LineBytes, line: &LineBytes| std::array::from_fn(|at| all[at] | line[at]);
             lines.extend(
                 filter.as_chunks().0.chunks(fold).map(|some| Line(some.iter().fold([0; LINE_BYTES], join))),
             );
@@ -109,7 +110,7 @@ impl Sieve {
     }
 
     #[inline]
-    pub fn line(&self, filter: usize, hash: u64) -> &[u8; LINE_BYTES] {
+    pub fn line(&self, filter: usize, hash: u64) -> &LineBytes {
         let (first, filter_bytes) = match self.layout {
             Layout::Uneven(ref places) => places[filter],
             Layout::Even { lines, filter_bytes, .. } => (filter as u32 * lines, filter_bytes),

@@ -1,8 +1,12 @@
 //! Says which part of a table may hold a key.
 
+use countersign_types::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::super::key::{compare, shared_bytes};
+
+/// A search of many parts fetches this many starts at once.
+const FETCHED_STARTS: usize = 16;
 
 /// Parts in key order, each with its place in the file. It is searched as it is stored, in a few dense arrays.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,12 +37,35 @@ impl<Place: Clone> Index<Place> {
 
     /// The number of the part where a key belongs.
     pub fn find(&self, key: &[u8]) -> usize {
+        self.search(key, |_, _| {})
+    }
+
+    /// The same for an index that the processor's caches seldom hold. Each step of a search would wait for memory twice.
+    /// So this fetches together the starts that the first four steps may need, and then all that are left.
+    pub fn find_cold(&self, key: &[u8]) -> usize {
+        let (ends, mut steps) = (&self.suffix_ends, 0);
+        let spread = (1..FETCHED_STARTS).map(|at| ends[(at * ends.len() / FETCHED_STARTS).saturating_sub(1)]);
+        std::hint::black_box(
+            spread.filter_map(|at| self.suffixes.get(at as usize)).fold(0, |all, byte| all | byte),
+        );
+        self.search(key, |low, high| {
+            if steps == FETCHED_STARTS.ilog2() {
+                prefetch::value(&self.places[low..=high]);
+                prefetch::value(&self.suffixes[ends[low] as usize..ends[high] as usize]);
+            }
+            steps += 1;
+        })
+    }
+
+    #[inline]
+    fn search(&self, key: &[u8], mut before_step: impl FnMut(usize, usize)) -> usize {
         let (shared, suffix) = key.split_at(shared_bytes(key, &self.prefix));
         if shared.len() < self.prefix.len() {
             return if *key < *self.prefix { 0 } else { self.places.len() - 1 };
         }
         let (mut low, mut high) = (0, self.places.len() - 1);
         while low < high {
+            before_step(low, high);
             let middle = (low + high).div_ceil(2);
             let start =
                 &self.suffixes[self.suffix_ends[middle - 1] as usize..self.suffix_ends[middle] as usize];

@@ -1,4 +1,5 @@
-//! Reads a table for a merge, which needs each row only until the next. So no row is copied or allocated.
+//! Reads a table for a merge or a scan, which need each row only until the next. So going forwards, no row is copied or
+//! allocated.
 
 use std::io;
 
@@ -11,16 +12,21 @@ use super::reading::Scan;
 use super::{Reader, Table, Tables};
 
 pub enum Lent<'a> {
-    Blocks { scan: Box<Scan<'a>>, cursor: Cursor, is_cut_short: bool },
-    Released(Peeked<'a>),
+    Blocks {
+        scan: Box<Scan<'a>>,
+        cursor: Cursor,
+        is_cut_short: bool,
+    },
+    /// For going backwards, and for tables of the earliest formats.
+    Copied(Peeked<'a>),
     Ended,
 }
 
 impl<'a> Lent<'a> {
     /// The span must not be empty.
-    pub fn new(tables: &'a Tables, table: &'a Table, span: Span) -> io::Result<Self> {
-        let Reader::Current(sections) = &table.reader else {
-            return Peeked::new(tables.scan(table, span, false)).map(Self::Released);
+    pub fn new(tables: &'a Tables, table: &'a Table, span: Span, reverse: bool) -> io::Result<Self> {
+        let (Reader::Current(sections), false) = (&table.reader, reverse) else {
+            return Peeked::new(tables.scan(table, span, reverse)).map(Self::Copied);
         };
         let (start, is_cut_short) = (span.start.clone(), !span.ends_after(&table.facts.last));
         let scan = Box::new(tables.reading(table).blocks(sections, span, false));
@@ -36,7 +42,7 @@ impl<'a> Lent<'a> {
     pub fn value(&self) -> Option<&[u8]> {
         match self {
             Self::Blocks { cursor, .. } => cursor.lent_value(),
-            Self::Released(entries) => entries.1.as_ref()?.value.as_deref(),
+            Self::Copied(entries) => entries.1.as_ref()?.value.as_deref(),
             Self::Ended => None,
         }
     }
@@ -47,7 +53,7 @@ impl Sorted for Lent<'_> {
     fn key(&self) -> Option<&[u8]> {
         match self {
             Self::Blocks { cursor, .. } => Some(cursor.key()),
-            Self::Released(entries) => entries.key(),
+            Self::Copied(entries) => entries.key(),
             Self::Ended => None,
         }
     }
@@ -63,7 +69,7 @@ impl Sorted for Lent<'_> {
                 }
                 Ok(())
             }
-            Self::Released(entries) => entries.advance(),
+            Self::Copied(entries) => entries.advance(),
             Self::Ended => Ok(()),
         }
     }

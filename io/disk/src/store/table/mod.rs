@@ -28,7 +28,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use byteview::ByteView;
 use countersign_types::disk::{Space, open_tables};
-use countersign_types::{Bytes, Span, keys, prefetch};
+use countersign_types::{Bytes, Span, keys};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -231,16 +231,16 @@ pub struct Screen {
 }
 
 impl Screen {
-    /// The processor begins to fetch a line. The result then tells whether the table may have the key, or the tag.
+    /// The one line that tells of a key, or a tag. This does not read it.
     #[inline]
-    pub fn ask(&self, probe: &Probe) -> impl Fn() -> bool + use<'_> {
-        let hash = probe.filter_hash;
-        let line = self.sieve.line(filter::part(hash, self.sieve.count()), hash);
-        prefetch::value(&line[0]);
-        move || {
-            filter::may_hold(line, hash)
-                || self.has_small_rows && filter::may_hold(line, filter::of_small_row(hash))
-        }
+    pub fn line(&self, probe: &Probe) -> &filter::LineBytes {
+        self.sieve.line(filter::part(probe.filter_hash, self.sieve.count()), probe.filter_hash)
+    }
+
+    #[inline]
+    pub fn passes(&self, line: &filter::LineBytes, probe: &Probe) -> bool {
+        filter::may_hold(line, probe.filter_hash)
+            | (self.has_small_rows && filter::may_hold(line, filter::of_small_row(probe.filter_hash)))
     }
 }
 
@@ -541,6 +541,13 @@ impl Tables {
             Reader::Released(file) => file.scan(&table.facts, &span, reverse),
         };
         Box::new(entries.map(|entry| entry.map_err(|error| self.suspect(table.facts.id, error))))
+    }
+
+    /// Reads the block with which a scan would begin, and keeps it in the cache. The scan meets any error itself.
+    pub fn ask_for_first_block(&self, table: &Table, span: Span, reverse: bool) {
+        if let Reader::Current(sections) = &table.reader {
+            _ = self.reading(table).blocks(sections, span, reverse).next_contents();
+        }
     }
 
     /// About what part of a table lies from `start` up to `end`. An outdated table cannot tell.

@@ -227,7 +227,7 @@ impl<'a> Reading<'a> {
 
     fn locate_in(self, section: Section, key: &[u8]) -> io::Result<Range<u32>> {
         let blocks = self.blocks_of(section)?;
-        Ok(extent(&blocks, blocks.find(key), section))
+        Ok(extent(&blocks, blocks.find_cold(key), section))
     }
 
     /// The rows of the block that lies at this offset.
@@ -350,7 +350,7 @@ pub struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    fn next_contents(&mut self) -> io::Result<Option<ByteView>> {
+    pub fn next_contents(&mut self) -> io::Result<Option<ByteView>> {
         let Reading { tables, id, .. } = self.reading;
         let mut is_alone = false;
         if self.unread.is_empty() && (self.edges.len() > 1 || self.begin_section()?) {
@@ -400,7 +400,7 @@ impl Scan<'_> {
             if self.reverse { self.sections.split_off_last() } else { self.sections.split_off_first() };
         let Some(&section) = next else { return Ok(false) };
         let blocks = self.reading.blocks_of(section)?;
-        let last = self.span.end.as_ref().map_or(blocks.places.len() - 1, |end| blocks.find(end));
+        let last = self.span.end.as_ref().map_or(blocks.places.len() - 1, |end| blocks.find_cold(end));
         self.edges = blocks.places[blocks.find(&self.span.start)..=last].to_vec();
         self.edges.push(blocks.places.get(last + 1).copied().unwrap_or(section.rows_end));
         if !self.reverse {
