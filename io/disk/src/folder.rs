@@ -17,10 +17,10 @@ use crate::{Disk, faults, threads};
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
-const FORMAT: &str = "format-6";
+const FORMAT: &str = "format-7";
 /// Their contents are read as they are. They are marked anew, since their programs would not heed an owner's
 /// stamp, and could not read what is added.
-const EARLIER_FORMATS: [&str; 5] = ["format-1", "format-2", "format-3", "format-4", "format-5"];
+const EARLIER_FORMATS: [&str; 6] = ["format-1", "format-2", "format-3", "format-4", "format-5", "format-6"];
 
 /// Ends the name of a checked file until it takes the place of the last one.
 pub const DRAFT: &str = "draft";

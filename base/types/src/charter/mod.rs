@@ -118,9 +118,11 @@ impl RulesVersion {
     pub const V3: Self = Self(3);
     /// The release of format 5.
     pub const V4: Self = Self(4);
-    /// The releases from format 6 on.
+    /// The release of format 6.
     pub const V5: Self = Self(5);
-    pub const NEWEST: Self = Self::V5;
+    /// The releases from format 7 on.
+    pub const V6: Self = Self(6);
+    pub const NEWEST: Self = Self::V6;
 
     pub fn check_known(self) -> Result<(), UnknownRules> {
         if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }

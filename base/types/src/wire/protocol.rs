@@ -15,8 +15,8 @@ use crate::codec::{self, DecodeError};
 pub struct Protocol(pub u16);
 
 impl Protocol {
-    pub const OLDEST: Self = Self(6);
-    pub const NEWEST: Self = Self(6);
+    pub const OLDEST: Self = Self(7);
+    pub const NEWEST: Self = Self(7);
 
     /// The version to use with a program that knows those from `oldest` to `newest`, if there is one.
     pub fn agree(oldest: Self, newest: Self) -> Option<Self> {

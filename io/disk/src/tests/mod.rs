@@ -189,8 +189,8 @@ fn a_directory_in_use_is_refused() {
 fn a_later_format_is_refused_by_name() {
     let dir = tempfile::tempdir().unwrap();
     drop(try_open(dir.path()));
-    fs::rename(dir.path().join("store/format-6"), dir.path().join("store/format-7")).unwrap();
-    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("format-7")));
+    fs::rename(dir.path().join("store/format-7"), dir.path().join("store/format-8")).unwrap();
+    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("format-8")));
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn a_directory_in_the_first_format_opens() {
 
     for folder in ["wal", "store", "files"] {
         let has = |marker| dir.path().join(folder).join(marker).exists();
-        assert!(has("format-6") && !has("format-1"), "the first release must now refuse {folder}");
+        assert!(has("format-7") && !has("format-1"), "the first release must now refuse {folder}");
     }
 }
 
