@@ -1,7 +1,9 @@
 """Faults of one process's disk or date. Each function returns the environment to start the process with."""
 
 import os
+import struct
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -40,3 +42,15 @@ def bad_sector(table: Path, at: int, during: Path | None = None) -> dict[str, st
 def shifted_date(offset: Path) -> dict[str, str]:
     """The date, and no steady clock, is ahead by the seconds in this file of eight bytes, which may change."""
     return preloaded(date=offset)
+
+
+def movable_date(offset: Path, seconds: int = 0) -> tuple[dict[str, str], Callable[[int], None]]:
+    """Makes that file too, and also returns a function that changes how many seconds the date is ahead."""
+
+    def shift(seconds: int) -> None:
+        with offset.open("r+b") as file:
+            file.write(struct.pack("q", seconds))
+
+    offset.touch()
+    shift(seconds)
+    return shifted_date(offset), shift
