@@ -14,7 +14,7 @@ DIFFER = ("answers-differ", "copy-diverged", "copies-disputed")
 
 
 @contextlib.contextmanager
-def divided(*bounds: str, **flags: object) -> Iterator[Cluster]:
+def divided(*bounds: str, **flags: Any) -> Iterator[Cluster]:
     """A cluster with a range starting at each of these keys, in which nothing moves for balance."""
     with tempfile.NamedTemporaryFile("w") as keys:
         keys.write("".join(f"{bound}\n" for bound in bounds))

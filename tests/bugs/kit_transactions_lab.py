@@ -11,7 +11,7 @@ from kit import Cluster, Conn, now
 
 
 @contextlib.contextmanager
-def divided(*bounds: str, **flags: object) -> Iterator[Cluster]:
+def divided(*bounds: str, **flags: Any) -> Iterator[Cluster]:
     """A cluster with a range starting at each of these keys, in which nothing moves."""
     with tempfile.NamedTemporaryFile("w") as keys:
         keys.write("".join(f"{bound}\n" for bound in bounds))
