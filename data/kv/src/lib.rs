@@ -22,6 +22,7 @@ pub mod taping;
 
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
+use countersign_types::wire::replica::Meaning;
 use countersign_types::{Bytes, Millis, Span};
 
 pub use changes::{Change, adds_nothing, adds_only_under_id, changes, may_be_repeat, only_deletes};
@@ -36,9 +37,10 @@ pub use page::page;
 pub use rows::{depends_on, describe_row};
 pub use store::store;
 
-/// Raise this with any change to what an existing command does. A copy takes no entry of another meaning. Entries
-/// hold no effects, so the old meaning must then stay for those that are stored.
-pub const MEANING: u8 = 1;
+/// What a leader goes by, and states in its entries. Raise this with any change to what a released entry does. Entries
+/// hold no effects, so each earlier meaning must stay for those that are stored. A copy takes no entry of a later one.
+pub const MEANING: Meaning = Meaning(2);
+pub const FIRST_MEANING: Meaning = Meaning::FIRST;
 
 /// The spaces in which a range keeps data.
 pub const SPACES: [Space; 4] = [Space::Data, Space::Once, Space::Past, Space::Locks];

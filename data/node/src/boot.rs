@@ -318,6 +318,7 @@ fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<Range
             return Ok(None);
         }
         SavedCopy::Live(live, sources, pages) => (live, sources, pages),
+        SavedCopy::Format6(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format5(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format4(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format3(live, sources) => (live.upgraded(|_, entries| entries), sources, Vec::new()),

@@ -72,12 +72,26 @@ pub struct LongRead {
     pub command: Command,
 }
 
+/// The version of the rules by which an entry is worked out and applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Meaning(pub u8);
+
+impl Meaning {
+    /// That of formats 1 to 6.
+    pub const FIRST: Self = Self(1);
+}
+
+impl Default for Meaning {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     /// Always empty. It is here for the entries that 0.3.0 stored.
     pub authors: SmallVec<[CopyId; 2]>,
-    /// The version of the commands' meaning.
-    pub meaning: u8,
+    pub meaning: Meaning,
     pub once_ms: Millis,
     pub job: Job,
     /// Empty for the range's own upkeep.
@@ -231,6 +245,8 @@ pub struct Summary {
     pub stamp: Stamp,
     /// Oldest first. The change feed has a gap at each.
     pub overruled: Vec<Overruling>,
+    /// The highest that an applied entry has stated. A later entry that states a lower one is judged by this.
+    pub meaning: Meaning,
 }
 
 impl Summary {
@@ -242,6 +258,37 @@ impl Summary {
     #[inline]
     pub fn shedding(&self) -> Shedding {
         if self.chain == UNCHAINED { Shedding::WholeSessions } else { Shedding::OldestReplies }
+    }
+}
+
+/// A [`Summary`] as format 6 kept it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Format6Summary {
+    earlier: Format5Summary,
+    chain: Hash,
+    marks: Marks,
+    changed: Hash,
+    resolved: Resolved,
+    has_transacted: bool,
+    splits: Vec<Link>,
+    stamp: Stamp,
+    overruled: Vec<Overruling>,
+}
+
+impl From<Format6Summary> for Summary {
+    fn from(it: Format6Summary) -> Self {
+        let Format6Summary {
+            earlier,
+            chain,
+            marks,
+            changed,
+            resolved,
+            has_transacted,
+            splits,
+            stamp,
+            overruled,
+        } = it;
+        Self { chain, marks, changed, resolved, has_transacted, splits, stamp, overruled, ..earlier.into() }
     }
 }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::MAX_REQUEST_MEMORY_BYTES;
+use super::replica::Meaning;
 use crate::codec::{self, Append, DecodeError};
 use crate::command::Command;
 use crate::feed::Stamp;
@@ -96,7 +97,7 @@ pub struct WriteRequest<B = Bytes> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Logged<B = Bytes> {
     /// The version of the commands' meaning.
-    pub meaning: u8,
+    pub meaning: Meaning,
     pub clock_ms: Millis,
     pub once_ms: Millis,
     pub decision: Decision,
@@ -145,7 +146,7 @@ mod tests {
         (3..6).for_each(|node| push_tag(&mut tags, ProcessId(node), Tag([node as u8; 8])));
         let write = SealedWrite { charter: 1, tags: tags.into(), bytes: "sealed".into() };
         let (decision, claim, sender) = (Decision::Abort, Claim::default(), ProcessId(9));
-        let logged = Logged { meaning: 1, clock_ms: 2, once_ms: 3, decision, claim, sender, write };
+        let logged = Logged { meaning: Meaning(1), clock_ms: 2, once_ms: 3, decision, claim, sender, write };
         let payload = <Action>::Sealed(logged.into()).to_payload();
         let read: Logged<InPlace> = codec::decode(&payload[1..]).unwrap();
         assert_eq!((payload[0], &read.write.bytes[..]), (<Logged>::KIND, &b"sealed"[..]));

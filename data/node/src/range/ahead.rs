@@ -19,7 +19,7 @@ use countersign_types::feed::{Stamp, Tape};
 use countersign_types::marks::Marks;
 use countersign_types::sessions::{self, Sessions, Ticket};
 use countersign_types::transaction::{Name, Resolved, Told};
-use countersign_types::wire::replica::{Inspection, Job, LongRead, Summary, Written};
+use countersign_types::wire::replica::{Inspection, Job, LongRead, Meaning, Summary, Written};
 use countersign_types::{Bytes, Millis, Span, prefetch};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -141,6 +141,10 @@ pub struct Ahead {
     pub stamp: Stamp,
     /// As they will be once these are applied.
     pub marks: Marks,
+    /// By which the last job was judged.
+    meaning: Meaning,
+    /// The entries that raise it, oldest first.
+    raises: Vec<(Index, Meaning)>,
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
     /// How many of those may be of entries that have been applied.
@@ -170,7 +174,33 @@ pub struct Ahead {
 
 impl Ahead {
     pub fn after(summary: &Summary) -> Self {
-        Self { through: summary.applied, marks: summary.marks.clone(), ..Self::default() }
+        Self {
+            through: summary.applied,
+            marks: summary.marks.clone(),
+            meaning: summary.meaning,
+            ..Self::default()
+        }
+    }
+
+    /// By which the next entry is judged, if it states this one. So no leader can bring back a fault of an earlier release.
+    #[inline]
+    pub fn meaning_for(&self, stated: Meaning) -> Meaning {
+        self.meaning.max(stated)
+    }
+
+    /// Notes by which meaning the last entry was judged.
+    #[inline]
+    pub fn push_meaning(&mut self, meaning: Meaning) {
+        if meaning > self.meaning {
+            self.meaning = meaning;
+            self.raises.push((self.through.index, meaning));
+        }
+    }
+
+    /// Takes the meaning to which the entry at `index` raises the range's, if it does.
+    #[inline]
+    pub fn pop_meaning(&mut self, index: Index) -> Option<Meaning> {
+        self.raises.first().is_some_and(|(at, _)| *at == index).then(|| self.raises.remove(0).1)
     }
 
     /// Asks for the place of the next outcome.

@@ -71,6 +71,7 @@ impl State {
             }
             env.budgets
                 .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
+            summary.meaning = self.ahead.pop_meaning(position.index).unwrap_or(summary.meaning);
             outcome.change_marks(&mut summary.marks);
             if outcome.is_change() {
                 summary.changed = summary.chain;

@@ -103,7 +103,11 @@ impl Checker {
             }
             let mut deleted = None;
             let payload = out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)?;
-            let payload = opening::name(payload, copy);
+            let (mut payload, mut meaning) = (opening::name(payload, copy), kv::FIRST_MEANING);
+            if let Payload::Work(work) = &mut payload {
+                meaning = copy.ahead.meaning_for(work.meaning);
+                work.meaning = meaning;
+            }
             copy.ahead.note_if_opening(&payload, index);
             let outcome = match payload {
                 Payload::Other(action) => match *action {
@@ -141,8 +145,9 @@ impl Checker {
                     Entered::Write(written) => Outcome::Write(written, Fed::default()),
                     _ => Outcome::Nothing,
                 },
-                // The rows that it would read are newer than the entry, or this program cannot work it out.
-                Payload::Work(work) if index <= copy.consistent_at || work.meaning != kv::MEANING => {
+                Payload::Work(_) if meaning > kv::MEANING => return Err(too_new(copy, index)),
+                // The rows that it would read are newer than the entry.
+                Payload::Work(work) if index <= copy.consistent_at => {
                     (self.matched_after, copy.is_unchecked) = (index, true);
                     let stated = work.stated.map(|it| it.0);
                     let reply = stated.as_ref().and_then(|it| it.client.as_ref()).map(|(_, reply)| reply);
@@ -240,6 +245,7 @@ impl Checker {
             env.budgets
                 .charge(Class::Check, 1 + rows * WRITE_WORK + bytes_work(entry.payload.len()) + searched);
             copy.ahead.push(entry.term, outcome);
+            copy.ahead.push_meaning(meaning);
             deleted.into_iter().for_each(|span| copy.ahead.push_purge(span));
         }
         self.is_fetching = fetch.is_some();
@@ -315,6 +321,15 @@ impl Checker {
 pub fn decode(copy: &State, index: Index, entry: &Entry<&[u8]>) -> Result<Payload, DiskError> {
     let payload = entry.is_intact(index).then(|| Payload::of(entry.payload));
     payload.flatten().ok_or_else(|| altered(copy.range(), index))
+}
+
+/// Only a later release can have put such an entry in this node's log. Passing over it could lose an acknowledged write.
+#[cold]
+fn too_new(copy: &State, index: Index) -> DiskError {
+    DiskError::Failed(format!(
+        "entry {index} of range {} is of a later release, so run that one",
+        copy.range()
+    ))
 }
 
 fn outcome(job: &Job, written: Written, fed: Fed) -> Outcome {

@@ -71,6 +71,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
         changed: own.changed,
         stamp: own.stamp,
         overruled: own.overruled.clone(),
+        meaning: own.meaning,
         splits: Vec::new(),
     };
     if let Some(step) = own.steps.last() {
@@ -137,6 +138,7 @@ pub fn merge(
         stamp,
         overruled,
         // These are about the upper range's log, which ends.
+        meaning: _,
         applied: _,
         chain: _,
         changed: _,
@@ -204,6 +206,7 @@ pub fn rebuild(
     let mut summary = Summary {
         stamp,
         overruled: vec![Overruling::Rebuild(shape.range)],
+        meaning: old.iter().map(|it| it.summary.meaning).max().unwrap_or_default(),
         applied,
         shape,
         steps: Vec::new(),

@@ -9,7 +9,7 @@ use countersign_types::seal::Seal;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::raft::opens_after;
-use countersign_types::wire::replica::{Action, Job, Purge, Run, Written};
+use countersign_types::wire::replica::{Action, Job, Meaning, Purge, Run, Written};
 use countersign_types::wire::write::{Claim, Decision, InPlace, Logged, SealedWrite};
 use countersign_types::{Bytes, ProcessId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -25,7 +25,8 @@ pub struct Work {
     pub job: Job,
     /// `None` for a read, and for the range's own upkeep.
     pub ticket: Option<Ticket>,
-    pub meaning: u8,
+    /// As the leader states it, until the entry is worked out. Then it is no lower than any earlier entry's.
+    pub meaning: Meaning,
     /// As the leader states it. Once the range has had a tick, each copy goes by its own time.
     pub clock: Clock,
     pub sender: ProcessId,

@@ -274,6 +274,13 @@ impl State {
         );
     }
 
+    /// The same, for an entry that holds a job, and so states this release's meaning.
+    #[inline]
+    pub fn note_job(&mut self, outcome: Outcome) {
+        self.note_worked_out(outcome);
+        self.ahead.push_meaning(countersign_kv::MEANING);
+    }
+
     /// Whether a restore has closed any key of the range, as of the next entry to be worked out. A split before that
     /// entry may give the closed keys away, and copies must agree whether or not they have applied it.
     pub fn has_closed_keys(&self) -> bool {

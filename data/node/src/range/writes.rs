@@ -320,7 +320,7 @@ impl Writes {
         let (index, bytes) = copy.propose_encoded(&(<Logged>::KIND, logged), out);
         let fed = Fed { stamp: copy.next_stamp(call.stamp), records: stamps::filled(records, &effects) };
         let written = Written { client: Some((call.ticket, reply.clone())), clock_ms, effects };
-        copy.note_worked_out(ahead::Outcome::Write(written, fed));
+        copy.note_job(ahead::Outcome::Write(written, fed));
         let bytes = bytes.max(claim.bytes as usize);
         self.answers.hold((index, copy.newest_stamp()), call, reply, memory::entry_weight(bytes, rows), env);
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
@@ -342,7 +342,7 @@ impl Writes {
         let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms: 0, job, seal };
         let written = Written { client, clock_ms: clock.now_ms, effects: Vec::new() };
         let (index, bytes) = copy.propose(&Action::Run(&written, run), out);
-        copy.note_worked_out(outcome);
+        copy.note_job(outcome);
         self.answers.hold(
             (index, copy.newest_stamp()),
             call,
@@ -401,6 +401,6 @@ impl Writes {
         let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job, seal };
         let written = Written { client: None, clock_ms: clock.now_ms, effects };
         copy.propose(&Action::Run(&written, run), out);
-        copy.note_worked_out(cutoff.unwrap_or(ahead::Outcome::Write(written, fed)));
+        copy.note_job(cutoff.unwrap_or(ahead::Outcome::Write(written, fed)));
     }
 }

@@ -13,7 +13,7 @@ use countersign_types::sessions::Page;
 use countersign_types::starts::{Format3Register, StartId};
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::replica::{
-    Action, Format3Summary, Format4Summary, Format5Summary, ShortSummary, Summary,
+    Action, Format3Summary, Format4Summary, Format5Summary, Format6Summary, ShortSummary, Summary,
 };
 use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,6 @@ pub struct SavedNode {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every copy is the large one")]
 pub enum SavedCopy<'a> {
     Unsealed(UnsealedCopy),
     Gone(Tombstone),
@@ -125,6 +124,7 @@ pub enum SavedCopy<'a> {
     Format3(LiveCopy<Format3Summary>, Vec<CopyId>),
     Format4(LiveCopy<Format4Summary>, Vec<CopyId>, Vec<Page>),
     Format5(LiveCopy<Format5Summary>, Vec<CopyId>, Vec<Page>),
+    Format6(LiveCopy<Format6Summary>, Vec<CopyId>, Vec<Page>),
     /// The list is empty unless the copy is unchecked. 0.3.0 named the copies that its data came from.
     /// Its pages of replies are named in the same row, so that no damage can take them and leave the copy.
     Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>),

@@ -85,7 +85,7 @@ pub fn check(
 ) -> Result<(), Flaw> {
     let made;
     let command = match (&work.job, work.ticket, work.rows()) {
-        _ if work.meaning != kv::MEANING => return Err(Flaw::Newer),
+        _ if work.meaning > kv::MEANING => return Err(Flaw::Newer),
         (Job::Repeat | Job::RepeatAt(_), Some(_), [])
         | (Job::Expire | Job::ExpireBy(_) | Job::EndIds(_) | Job::Sweep, None, _) => return Ok(()),
         (Job::OpenBy(proof), None, _) if proof.path.len() <= MAX_PATH => return Ok(()),

@@ -56,7 +56,7 @@ fn a_write_that_differs_from_what_was_sealed_is_not_logged() {
         |_, run| run.seal.sender = ProcessId(0),
         |_, run| run.job = Job::Set,
         |_, run| run.job = Job::Abort(increment()),
-        |_, run| run.meaning += 1,
+        |_, run| run.meaning.0 += 1,
         |written, _| written.client.as_mut().unwrap().0.floor = 99,
         |written, _| written.client = None,
     ];
@@ -73,13 +73,13 @@ fn a_write_that_differs_from_what_was_sealed_is_not_logged() {
 }
 
 /// The same increment in today's form, with the claim that it leaves `sum`.
-fn logged(rig: &Rig, ticket: Ticket, sum: i64) -> Logged {
+pub fn logged(rig: &Rig, ticket: Ticket, sum: i64) -> Logged {
     let effects = [Effect { space: Space::Data, key: "n".into(), value: Some(sum.to_string().into()) }];
     sealed(rig, ticket, increment(), (&Reply::One(Value::Integer(sum)), &effects))
 }
 
 /// A router's command, with the claim that it has this result.
-fn sealed(rig: &Rig, ticket: Ticket, command: Command, (reply, effects): (&Reply, &[Effect])) -> Logged {
+pub fn sealed(rig: &Rig, ticket: Ticket, command: Command, (reply, effects): (&Reply, &[Effect])) -> Logged {
     let (charter, me) = (&rig.genesis.charter, rig.shape.voters[0].node);
     let (sender, bytes) =
         (charter.by_name("r0").unwrap(), codec::encode(&Sealed::new(ticket, None, &command)));
@@ -106,7 +106,7 @@ fn an_entry_whose_bytes_are_not_those_that_were_sealed_is_not_logged() {
         |it| it.write.tags = Default::default(),
         |it| it.sender = ProcessId(0),
         |it| it.decision = Decision::Abort,
-        |it| it.meaning += 1,
+        |it| it.meaning.0 += 1,
         |it| it.claim.rows = u32::MAX,
         |it| {
             it.write.bytes =

@@ -4,6 +4,7 @@ mod altered;
 mod clock;
 mod consent;
 mod costs;
+mod entries;
 mod forgeries;
 mod images;
 mod moments;
