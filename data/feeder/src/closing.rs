@@ -23,6 +23,7 @@ use crate::limits::*;
 use crate::sweep::{self, Lists};
 
 /// Keys of one range of the map, for which the cut is not fixed yet.
+#[derive(Clone)]
 struct Open {
     span: Span,
     shape: (RangeId, Version),
@@ -170,8 +171,12 @@ impl Closing {
         let mut lists = Lists::new(witnesses.iter().map(|(&node, it)| (node, &it.copies)));
         let (all, is_first) = (Span::default(), height.is_none());
         height.get_or_insert(map.height());
-        for mut range in open_ranges(&all, map).take_while(|_| is_first).chain(std::mem::take(open)) {
-            let (words, majority) = (lists.at(&range.span, &range.members), range.dues.len() / 2 + 1);
+        let mut ranges = open_ranges(&all, map).take_while(|_| is_first).chain(std::mem::take(open));
+        let mut rest = None;
+        while let Some(mut range) = rest.take().or_else(|| ranges.next()) {
+            let whole = range.span.clone();
+            let (words, majority) = (lists.at(&mut range.span, &range.members), range.dues.len() / 2 + 1);
+            rest = sweep::rest(&whole, &range.span).map(|span| Open { span, ..range.clone() });
             range.note_dues(&words);
             let (due, parts) =
                 (range.due(witnesses).map_or(end, |due| due.min(end)), sweep::divide(&range.span, &words));

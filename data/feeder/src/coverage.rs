@@ -51,16 +51,20 @@ impl Coverage {
         let mut ranges = sweep::ranges(&all, map).peekable();
         for Stretch { span: wanted, after, through } in wanted {
             while let Some((range, bounds)) = ranges.peek() {
-                let span = bounds.intersection(&wanted);
-                if !span.is_empty() {
-                    let (members, part) = (asking::members(map, *range), Stretch { span, after, through });
-                    let mut parts = coverage.divide(&part, &kept.at(&part.span, &members), &members);
+                let mut rest = Some(bounds.intersection(&wanted)).filter(|it| !it.is_empty());
+                while let Some(span) = rest {
+                    let members = asking::members(map, *range);
+                    let mut part = Stretch { span: span.clone(), after, through };
+                    let offers = kept.at(&mut part.span, &members);
+                    let mut parts = coverage.divide(&part, &{ offers }, &members);
                     let are_heard =
                         || members.iter().filter(|it| everyone.binary_search(it).is_ok()).count() >= majority;
                     if hears_outsiders && parts.iter().any(|it| it.is_lacking(majority)) && are_heard() {
-                        parts = coverage.divide(&part, &kept.at(&part.span, &everyone), &members);
+                        let offers = kept.at(&mut part.span, &everyone);
+                        parts = coverage.divide(&part, &offers, &members);
                     }
                     parts.into_iter().for_each(|part| coverage.add(part, &members));
+                    rest = sweep::rest(&span, &part.span);
                 }
                 if wanted.end.as_ref().is_some_and(|end| bounds.ends_after(end)) {
                     break;

@@ -40,9 +40,9 @@ pub fn again_ms(age_ms: Millis) -> Millis {
     (age_ms / 4).clamp(AGAIN_MS, MAX_AGAIN_MS)
 }
 
-/// A node's copies, or stretches, that count within one range of the map. An honest node has one more for each split, merge
-/// or image that the feeder has missed.
-pub const MAX_WORDS: usize = 256;
+/// A node's copies, or stretches, that are weighed at once, since that takes cubic time. A range with more is taken in parts.
+/// So this many count for any one key. An honest node has one more for each image of that key that the feeder has missed.
+pub const MAX_WORDS: usize = 64;
 /// A beat that has waited this long says what for.
 pub const STALL_MS: Millis = 2_000;
 /// An item of a node's list may take this much besides its keys, which is enough for its overrulings.

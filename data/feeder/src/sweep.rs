@@ -49,8 +49,9 @@ impl<'a, T: Spanned> Lists<'a, T> {
         self.0.keys().copied().collect()
     }
 
-    /// These nodes' items that overlap the span. Each call's span must lie beyond those of the calls before, or be the same.
-    pub fn at(&mut self, span: &Span, nodes: &[ProcessId]) -> SmallVec<[(ProcessId, &T); 6]> {
+    /// These nodes' items that overlap the span. If they are many it ends the span earlier, and the caller must ask for the
+    /// rest. No call's span may begin before that of the call before.
+    pub fn at(&mut self, span: &mut Span, nodes: &[ProcessId]) -> SmallVec<[(ProcessId, &T); 6]> {
         for node in nodes {
             self.0.get_mut(node).into_iter().for_each(|list| list.advance(span));
         }
@@ -64,11 +65,15 @@ impl<'a, T: Spanned> Lists<'a, T> {
 }
 
 impl<T: Spanned> List<'_, T> {
-    fn advance(&mut self, span: &Span) {
+    fn advance(&mut self, span: &mut Span) {
         self.near.retain(|it| it.span().ends_after(&span.start));
-        while self.near.len() < MAX_WORDS
-            && self.near.last().is_none_or(|it| span.ends_after(&it.span().start))
-        {
+        while self.near.last().is_none_or(|it| span.ends_after(&it.span().start)) {
+            if let Some(extra) = self.near.get(MAX_WORDS) {
+                if extra.span().start > span.start {
+                    return span.end = Some(extra.span().start.clone());
+                }
+                self.near.pop();
+            }
             match codec::take_within::<T>(&mut self.unread, &mut { ITEM_MEMORY_BYTES }, usize::MAX) {
                 Some(item) if item.span().ends_after(&span.start) => self.near.push(item),
                 Some(_) => {}
@@ -76,6 +81,12 @@ impl<T: Spanned> List<'_, T> {
             }
         }
     }
+}
+
+/// What is left of `span` after its first part.
+pub fn rest(span: &Span, first: &Span) -> Option<Span> {
+    let start = first.end.clone().filter(|_| first.end != span.end)?;
+    Some(Span { start, end: span.end.clone() })
 }
 
 /// Divides `span` among the map's ranges.

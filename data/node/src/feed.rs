@@ -103,7 +103,7 @@ impl Feed {
         let Executor { env, services, .. } = executor;
         let Some(pulse) = env.local.beats.pulse.clone() else { return };
         let release = close.release.min(pulse.value.beat - 1);
-        env.local.records.get_mut().release(release, &mut *services.store);
+        env.local.records.get_mut().release(pulse.value.beat, release, &mut *services.store);
         if self.archived.is_none_or(|(beat, _)| beat < close.archived) {
             (self.archived, self.kept_since_ms) =
                 (Some((close.archived.min(pulse.value.beat), env.now())), None);

@@ -554,7 +554,8 @@ pub const MAX_FEED_READS: usize = 1;
 /// Feeders' questions that may wait. Each feeder has one of each kind.
 pub const MAX_FEED_QUESTIONS: usize = 256;
 /// The copies that have left or taken images, and whose records it still vouches for. Each checkpoint writes this list.
-pub const MAX_ENDED_STRETCHES: usize = 8_192;
+/// It is more than a node holds, so one that is drained while no feeder runs forgets none.
+pub const MAX_ENDED_STRETCHES: usize = 256 << 10;
 /// Beats come every second, and a failover or a feeder's restart holds them up for a few.
 pub const FEED_STALLED_MS: Millis = 30_000;
 /// Dropping fewer records than this would cost a gap, and not help a full disk.

@@ -40,7 +40,11 @@ impl Executor {
         self.env.local.memory.recount(self.env.me, &mut replica.books.counted, Footprint::default());
         if replica.state.owns_keys() {
             let (local, summary) = (&mut self.env.local, &replica.state.summary);
-            local.records.get_mut().end(local.beats.open(), &summary.shape.span, summary.stamp);
+            let has_absorbed =
+                |it: &State| it.shape().span.covers(&summary.shape.span) && it.summary.stamp >= summary.stamp;
+            if !self.replicas.overlapping(&summary.shape.span).any(has_absorbed) {
+                local.records.get_mut().end(local.beats.open(), &summary.shape.span, summary.stamp);
+            }
             self.services.trash.add(replica.state.shape().span.clone(), self.env.now());
         }
         self.services.missed.forget(range, &mut *self.services.store);

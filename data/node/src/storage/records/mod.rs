@@ -32,6 +32,22 @@ struct Ledger {
     /// What is filed under each beat.
     bytes: BTreeMap<Beat, u64>,
     filed: rows::Filed,
+    /// `since` as it was while this beat was open. The cut that releases that beat reaches those stamps.
+    #[serde(skip)]
+    passing: Option<(Beat, BySpan<Stamp>)>,
+}
+
+impl Ledger {
+    /// Forgets the stamps in `since` that the archive has passed. It would otherwise keep every bound that a copy has had.
+    fn pass(&mut self, open: Beat, released: Beat) {
+        if let Some((_, passed)) = self.passing.take_if(|(beat, _)| *beat <= released) {
+            for (span, stamp) in passed.parts(&Span::default()).filter(|(_, it)| it.beat <= released) {
+                let unchanged = Vec::from_iter(self.since.parts(&span).filter(|(_, it)| *it == stamp));
+                unchanged.into_iter().for_each(|(span, _)| self.since.set(&span, Stamp::default()));
+            }
+        }
+        self.passing.get_or_insert_with(|| (open, self.since.clone()));
+    }
 }
 
 #[derive(Default)]
@@ -121,9 +137,10 @@ impl Records {
         self.ledger.iter_mut().for_each(|it| it.since.set(span, stamp));
     }
 
-    pub fn release(&mut self, through: Beat, store: &mut dyn Store) {
+    pub fn release(&mut self, open: Beat, through: Beat, store: &mut dyn Store) {
         let Some(ledger) = self.ledger.as_mut().filter(|_| through > self.released) else { return };
         self.released = through;
+        ledger.pass(open, through);
         ledger.ended.retain(|(beat, _)| *beat > through);
         let mut gone = ledger.bytes.extract_if(..=through, |_, _| true).map(|(beat, _)| beat);
         if let Some(first) = gone.by_ref().min() {

@@ -3,6 +3,7 @@
 use countersign_types::command::{Command, Item, Op, Step, StepKind, Write};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::{Manage, Owner};
+use countersign_types::wire::feed::{FeedMessage, Stretch};
 use countersign_types::{Message, Span};
 
 use super::*;
@@ -202,4 +203,62 @@ fn beats_end_early_only_while_nodes_are_very_busy() {
     };
     assert_eq!(next_beat_ms(1), BEAT_MS);
     assert!(next_beat_ms(14) < BEAT_MS);
+}
+
+#[test]
+fn a_range_that_has_absorbed_hundreds_loses_no_record_while_the_feeder_is_away_or_later() {
+    let keys = Vec::from_iter((0..300).map(|at| format!("k{at:09}")));
+    let mut cluster = Cluster::new(3, keys.len());
+    // Neighbours begin the feed with different stamps.
+    keys.iter().step_by(2).for_each(|key| cluster.write(key));
+    let mut fed = Fed::turn_on(cluster);
+    let longest = std::rc::Rc::new(std::cell::Cell::new(0));
+    let noted = longest.clone();
+    fed.twist = Box::new(move |sent| {
+        if let Message::Feed(FeedMessage::Rows { stretches, .. }) = &sent.message {
+            noted.set(noted.get().max(stretches.iter().count()));
+        }
+        Some(sent)
+    });
+    let stretches = ["away", "later"].map(|value| {
+        keys.iter().for_each(|key| fed.set(key, value));
+        if fed.map().range_count() > 1 {
+            fed.order_merge();
+        }
+        while let count @ 2.. = fed.map().range_count() {
+            fed.run_until("some merged", |it| it.map().range_count() < count);
+        }
+        // The feeder learns of the merges first.
+        let quiet = Box::new(|sent: Sent| Some(sent).filter(|it| !matches!(it.message, Message::Feed(_))));
+        let twist = std::mem::replace(&mut fed.twist, quiet);
+        while fed.feeder.router.log().map().range_count() > 1 {
+            fed.feed_for(BEAT_MS);
+        }
+        fed.twist = twist;
+        assert_eq!(fed.whole(), Vec::from_iter(keys.iter().map(|key| format!("{key}={value}"))));
+        for _ in 0..3 {
+            fed.write("a");
+            assert_eq!(fed.whole(), ["a=a"]);
+        }
+        longest.take()
+    });
+    assert_eq!(stretches, [keys.len(), 1]);
+}
+
+#[test]
+fn nodes_may_vouch_for_one_range_in_any_number_of_stretches() {
+    let mut fed = Fed::new(3, 1);
+    fed.twist = Box::new(|mut sent| {
+        if let Message::Feed(FeedMessage::Rows { stretches, .. }) = &mut sent.message {
+            let bounds = (0..1_000).map(|at| bytes(&format!("k{at:03}{}", sent.from.id.0)));
+            let spans = [bytes("")].into_iter().chain(bounds.clone()).zip(bounds.map(Some).chain([None]));
+            let shred = |whole: Stretch| {
+                spans.clone().map(move |(start, end)| Stretch { span: Span { start, end }, ..whole })
+            };
+            *stretches = stretches.iter().flat_map(shred).collect();
+        }
+        Some(sent)
+    });
+    ["a", "k500", "z"].iter().for_each(|key| fed.write(key));
+    assert_eq!(fed.whole(), ["a=a", "k500=k500", "z=z"]);
 }
