@@ -34,7 +34,9 @@ fn transacted(cluster: &mut Cluster) -> Vec<bool> {
         Message::Health(HealthMessage::Transacted(has_transacted)) => Some(has_transacted),
         _ => None,
     };
-    cluster.lost.iter().filter_map(answer).collect()
+    let answers = Vec::from_iter(cluster.lost.iter().filter_map(answer));
+    assert!(answers.len() == questions.len() && answers.len() >= 3, "{answers:?}");
+    answers
 }
 
 #[test]
@@ -96,7 +98,7 @@ fn nodes_tell_operators_whether_a_transaction_has_ever_stored_a_value() {
         Ok(Reply::One(Value::Integer(2)))
     );
     await_no_locks(&mut cluster);
-    assert_eq!(transacted(&mut cluster), [false; 3]);
+    assert!(!transacted(&mut cluster).contains(&true));
 
     assert_eq!(cluster.ask(0, pay("1", 30)), balances([70, 130]));
     await_no_locks(&mut cluster);
