@@ -30,6 +30,11 @@ MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
 ALONE = {"crowded-log-gets-nolog"}
 
 
+def last_lines(name: str, count: int) -> list[str]:
+    lines = (LOGS / f"{name}.log").read_text(errors="replace").strip().splitlines()
+    return [line[:200] for line in lines[-count:]]
+
+
 def run(name: str) -> str:
     """Prints the script's outcome and last line, and returns how it counts."""
     started, log = time.monotonic(), LOGS / f"{name}.log"
@@ -47,9 +52,9 @@ def run(name: str) -> str:
         status = subprocess.run(command, cwd=ROOT, stdout=output, stderr=output, check=False).returncode
     outcome = {0: "held", 1: "showed"}.get(status, "set-up failed")
     is_expected = name in OPEN and "CONTROL" not in os.environ
-    last = log.read_text(errors="replace").strip().rpartition("\n")[2]
+    last = "".join(last_lines(name, 1))
     known = " (known issue)" if is_expected else ""
-    print(f"{name}: {outcome}{known} in {time.monotonic() - started:.0f} s: {last[:200]}", flush=True)
+    print(f"{name}: {outcome}{known} in {time.monotonic() - started:.0f} s: {last}", flush=True)
     return "skipped" if is_expected else "failed" if status else "passed"
 
 
@@ -86,9 +91,16 @@ def main() -> None:
     names = set(options.names) or (SHORT if options.short else scripts)
     names = names & OPEN if options.open else names - OPEN if options.fixed else names
     LOGS.mkdir(parents=True, exist_ok=True)
-    counts = Counter(map(run, sorted(names & ALONE)))
+    results = {name: run(name) for name in sorted(names & ALONE)}
     with ThreadPoolExecutor(options.jobs) as pool:
-        counts.update(pool.map(run, sorted(names - ALONE)))
+        others = sorted(names - ALONE)
+        results.update(zip(others, pool.map(run, others)))
+    failed = [name for name, result in results.items() if result == "failed"]
+    for name in failed:
+        print(f"\n{name} ended with:", *last_lines(name, 8), sep="\n    ")
+    if failed:
+        print("\nThese failed:", *failed)
+    counts = Counter(results.values())
     print(f"bugs: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
     sys.exit(counts["failed"] > 0)
 
