@@ -36,7 +36,7 @@ impl CommandCounts {
     pub(crate) fn record(&mut self, command: Option<CommandId>, reply: Option<&Frame>, took_ms: Millis) {
         let Some(command) = command else { return };
         let count = &mut self.recent[command.index()];
-        if matches!(reply, Some(Frame::Overloaded(_))) {
+        if matches!(reply, Some(Frame::Overloaded)) {
             count.rejected += 1;
         } else {
             count.calls += 1;

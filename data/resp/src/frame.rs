@@ -26,13 +26,14 @@ pub(crate) enum Protocol {
     Resp3 = 3,
 }
 
+/// One reply, or an item of one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
     Status(&'static str),
     /// Begins with the word by which clients tell errors apart.
     Error(String),
-    /// This many replies in a row that say `TRYAGAINLATER` for overload. A flood of them must cost next to nothing.
-    Overloaded(usize),
+    /// `TRYAGAINLATER` for overload.
+    Overloaded,
     /// `TRYAGAINLATER` behind a [write that has failed](crate::dependencies).
     Stopped,
     Integer(i64),
@@ -84,7 +85,7 @@ impl Frame {
             Failure::Unavailable | Failure::Restoring | Failure::Unproved | Failure::Contended => {
                 Frame::error(TRY_AGAIN, failure)
             }
-            Failure::Overloaded => Frame::Overloaded(1),
+            Failure::Overloaded => Frame::Overloaded,
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),
             Failure::Disputed(_) => Frame::error("DISPUTED", failure),
@@ -117,7 +118,7 @@ impl Frame {
     #[inline]
     pub(crate) fn cause(&self) -> Option<Cause> {
         let word = match self {
-            Frame::Overloaded(_) | Frame::Stopped => TRY_AGAIN,
+            Frame::Overloaded | Frame::Stopped => TRY_AGAIN,
             Frame::Error(text) if text == BEHIND_FULL_TAG => return Some(Cause::SomeTagFull),
             Frame::Error(text) => text.split(' ').next()?,
             _ => return None,
@@ -134,7 +135,7 @@ impl Frame {
     pub(crate) fn error_text(&self) -> Option<&str> {
         let line = match self {
             Frame::Error(text) => return Some(text),
-            Frame::Overloaded(_) => OVERLOADED,
+            Frame::Overloaded => OVERLOADED,
             Frame::Stopped => STOPPED,
             _ => return None,
         };
@@ -146,7 +147,7 @@ impl Frame {
         size_of::<Frame>()
             + match self {
                 Frame::Status(_)
-                | Frame::Overloaded(_)
+                | Frame::Overloaded
                 | Frame::Stopped
                 | Frame::Integer(_)
                 | Frame::Null
@@ -166,7 +167,7 @@ impl Frame {
             Frame::Status(text) => line(b'+', text.as_bytes(), out),
             // An error may quote the client, and a line break in it would pass for the next reply.
             Frame::Error(text) => line(b'-', text.replace(['\r', '\n'], " ").as_bytes(), out),
-            Frame::Overloaded(count) => (0..*count).for_each(|_| out.extend_from_slice(OVERLOADED)),
+            Frame::Overloaded => out.extend_from_slice(OVERLOADED),
             Frame::Stopped => out.extend_from_slice(STOPPED),
             Frame::Integer(integer) => number(b':', *integer, out),
             Frame::Bulk(bytes) => blob(b'$', bytes, out),

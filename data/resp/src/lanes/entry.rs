@@ -22,6 +22,8 @@ pub(crate) enum State {
     Seat(u16),
     Settled(Outcome),
     Done(Frame),
+    /// It stands for this many requests in a row that were refused unread. A flood of them must cost next to nothing.
+    Unread(usize),
     #[default]
     Answered,
 }

@@ -3,6 +3,8 @@
 //! A request is a flat array of bulk strings, or one line of words. The parser keeps its place between calls,
 //! so it takes linear time however the bytes are divided. It allocates for what has arrived, never for
 //! what a length announces, and it does not recurse. A request that arrives whole is not copied.
+//!
+//! Where a request ends depends only on its bytes. A limit may change at any of them, and decides only whether they are kept.
 
 mod inline;
 #[cfg(test)]
@@ -19,6 +21,7 @@ use crate::limits::{MAX_ANNOUNCED_ARGUMENTS, MAX_ANNOUNCED_BYTES, MAX_COMMAND_NA
 /// A connection keeps room for this many arguments.
 const KEPT_ARGUMENTS: usize = 32;
 const TOO_LONG: ParseError = ParseError::Malformed("too big inline request");
+const NO_LINE_BREAK: ParseError = ParseError::Malformed("invalid CRLF in request");
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ParseError {
@@ -88,6 +91,8 @@ struct Scan {
     /// Whether the request was refused, and how much of its present argument is still to be dropped.
     is_refused: bool,
     unwanted_bytes: usize,
+    /// Whether a dropped argument lacked its line break.
+    ends_badly: bool,
 }
 
 #[derive(Debug, Default)]
@@ -108,7 +113,7 @@ impl Parser {
     ) -> Result<Option<Arguments<'a>>, ParseError> {
         loop {
             if self.wants.is_none() {
-                self.forget_request(input);
+                self.forget_request(input)?;
             }
             if input.is_empty() || (self.wants.is_some() && !self.hold_more(input)?) {
                 return Ok(None);
@@ -129,7 +134,7 @@ impl Parser {
                     self.held = words;
                     length
                 }
-                Ok(Stop::End) | Err(_) => self.scan.length,
+                Ok(Stop::End) | Err(_) => self.scan.length + self.scan.drop_unwanted(&data[self.scan.length..]),
             };
             *input = &whole[if is_held { 0 } else { used }..];
             let lies_in_input = matches!(stop?, Stop::End) && !is_held;
@@ -140,9 +145,14 @@ impl Parser {
         }
     }
 
-    /// Whether a request has begun to come, and has not been given out.
+    /// Whether only a part of a request has come.
     pub(crate) fn is_midway(&self) -> bool {
-        self.wants.is_some()
+        self.wants.is_some() || self.scan.arguments_left + self.scan.unwanted_bytes > 0
+    }
+
+    /// Whether a request has begun to come, and has been neither given out nor refused.
+    pub(crate) fn holds_request(&self) -> bool {
+        self.wants.is_some() && !self.scan.is_refused
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
@@ -150,7 +160,7 @@ impl Parser {
     }
 
     #[inline]
-    fn forget_request(&mut self, input: &mut &[u8]) {
+    fn forget_request(&mut self, input: &mut &[u8]) -> Result<(), ParseError> {
         let scan = &mut self.scan;
         if self.held.capacity() > 0 || scan.places.capacity() > KEPT_ARGUMENTS {
             (self.held, scan.places) = Default::default();
@@ -158,10 +168,10 @@ impl Parser {
         scan.places.clear();
         (scan.length, scan.bytes) = (0, 0);
         if scan.is_refused {
-            let dropped = scan.unwanted_bytes.min(input.len());
-            (*input, scan.unwanted_bytes) = (&input[dropped..], scan.unwanted_bytes - dropped);
+            *input = &input[scan.drop_unwanted(input)..];
             scan.is_refused = scan.arguments_left + scan.unwanted_bytes > 0;
         }
+        if scan.ends_badly && scan.unwanted_bytes == 0 { Err(NO_LINE_BREAK) } else { Ok(()) }
     }
 
     /// Takes what the scan wants and no more, and returns whether that has come.
@@ -210,13 +220,23 @@ impl Scan {
             let end = start + bytes + CRLF.len();
             match data.get(start + bytes..end) {
                 Some(CRLF) => self.places.push(start..start + bytes),
-                Some(_) => return Err(ParseError::Malformed("invalid CRLF in request")),
+                Some(_) => return Err(NO_LINE_BREAK),
                 None => return Ok(Stop::Wants(end - data.len())),
             }
             (self.length, self.bytes, self.arguments_left) =
                 (end, self.bytes + bytes, self.arguments_left - 1);
         }
         Ok(Stop::End)
+    }
+
+    /// Returns how many of these bytes belong to the argument that is being dropped.
+    #[inline]
+    fn drop_unwanted(&mut self, bytes: &[u8]) -> usize {
+        let dropped = self.unwanted_bytes.min(bytes.len());
+        self.unwanted_bytes -= dropped;
+        let due = CRLF.iter().rev().skip(self.unwanted_bytes);
+        self.ends_badly |= bytes[..dropped].iter().rev().zip(due).any(|(byte, due)| byte != due);
+        dropped
     }
 
     #[cold]

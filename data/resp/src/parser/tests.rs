@@ -9,9 +9,14 @@ type Outcome = Result<Vec<Vec<u8>>, ParseError>;
 
 /// Everything that the parser makes of `bytes`, fed `piece` at a time, up to the first fatal error.
 fn parse(bytes: &[u8], piece: usize, max_bytes: usize) -> Vec<Outcome> {
-    let mut parser = Parser::default();
-    let mut outcomes = Vec::new();
-    for mut input in bytes.chunks(piece) {
+    parse_pieces(bytes.chunks(piece).map(|piece| (piece, max_bytes)))
+}
+
+/// The same for pieces that each come under a limit of their own.
+fn parse_pieces<'a>(pieces: impl IntoIterator<Item = (&'a [u8], usize)>) -> Vec<Outcome> {
+    let (mut parser, mut outcomes, mut most_bytes) = (Parser::default(), Vec::new(), 0);
+    for (mut input, max_bytes) in pieces {
+        most_bytes = max_bytes.max(most_bytes);
         while let Some(outcome) = parser.next(&mut input, max_bytes).transpose() {
             outcomes.push(outcome.map(|arguments| arguments.map(<[u8]>::to_vec).collect()));
             if matches!(outcomes.last(), Some(Err(ParseError::Malformed(_)))) {
@@ -19,7 +24,7 @@ fn parse(bytes: &[u8], piece: usize, max_bytes: usize) -> Vec<Outcome> {
             }
         }
         assert!(input.is_empty());
-        assert!(parser.buffered_bytes() <= max_bytes + MAX_LINE_BYTES);
+        assert!(parser.buffered_bytes() <= most_bytes + MAX_LINE_BYTES);
     }
     outcomes
 }
@@ -61,6 +66,32 @@ proptest! {
     #[test]
     fn noise_means_the_same_however_it_is_divided(bytes in noise(), piece in 1..9usize, max_bytes in 0..200usize) {
         prop_assert_eq!(parse(&bytes, piece, max_bytes), parse(&bytes, usize::MAX, max_bytes));
+    }
+
+    #[test]
+    fn limits_refuse_requests_but_never_move_their_ends(bytes in noise(), piece in 1..9usize, limits in vec(0..300usize, 1..9)) {
+        let limited = parse_pieces(bytes.chunks(piece).zip(limits.into_iter().cycle()));
+        let mut free = parse(&bytes, usize::MAX, MAX_BYTES).into_iter().peekable();
+        for outcome in limited {
+            match outcome {
+                // It comes early, so the request may yet turn out to be malformed, or never end.
+                Err(ParseError::TooLarge { .. }) => _ = free.next_if(|it| !matches!(it, Err(ParseError::Malformed(_)))),
+                outcome => prop_assert_eq!(Some(outcome), free.next()),
+            }
+        }
+        prop_assert_eq!(free.next(), None);
+    }
+}
+
+#[test]
+fn a_request_ends_at_the_same_byte_wherever_its_limit_falls() {
+    let set = encode(&["SET", "a", &"DEL a\r\n".repeat(40), "NX"]);
+    let bytes = [set.clone(), encode(&["PING"])].concat();
+    for (cut, piece) in (0..set.len()).flat_map(|cut| [1, 7, usize::MAX].map(|piece| (cut, piece))) {
+        let later = bytes[cut..].chunks(piece).map(|piece| (piece, 200));
+        let refusal = ParseError::TooLarge { what: "the command", max_bytes: 200, command: b"SET".into() };
+        let outcomes = parse_pieces([(&bytes[..cut], MAX_BYTES)].into_iter().chain(later));
+        assert_eq!(outcomes, [Err(refusal), words(&["PING"])], "at byte {cut}");
     }
 }
 

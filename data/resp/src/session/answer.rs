@@ -134,6 +134,12 @@ impl Session {
                 other => Frame::failure(&other.err().unwrap_or(Failure::Unknown), entry.writes()),
             },
             (State::Done(frame), _) => frame,
+            (State::Unread(count), _) => {
+                for _ in 1..count {
+                    self.output.open(&mut service.spare_buffers).push(Frame::Overloaded, entry.protocol);
+                }
+                Frame::Overloaded
+            }
             _ => unreachable!("it is settled and unanswered"),
         };
         self.answer(service, frame);

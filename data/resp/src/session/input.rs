@@ -91,7 +91,7 @@ impl Session {
                 Err(ParseError::TooLarge { max_bytes: passed, ref command, .. })
                     if is_authenticated && passed == max_bytes && passed < MAX_COMMAND_BYTES =>
                 {
-                    (CommandId::find(command), Request::Refused(Frame::Overloaded(1)), 0)
+                    (CommandId::find(command), Request::Refused(Frame::Overloaded), 0)
                 }
                 Err(ref error @ ParseError::TooLarge { ref command, .. }) => {
                     let refusal = self.login.user().err().unwrap_or(Frame::error("ERR", error));
@@ -105,7 +105,7 @@ impl Session {
                 Request::Op(_) | Request::Constant(_) | Request::Watch(_)
                     if self.transaction.buffered_bytes() > service.room.request_bytes() =>
                 {
-                    Request::Refused(Frame::Overloaded(1))
+                    Request::Refused(Frame::Overloaded)
                 }
                 request => request,
             };
@@ -181,16 +181,15 @@ impl Session {
     }
 
     fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
-        let frame = Frame::Overloaded(1);
         service.refused += 1;
-        service.counts.record(command, Some(&frame), 0);
-        if let Some(Entry { state: State::Done(Frame::Overloaded(count)), bytes, part: None, .. }) =
+        service.counts.record(command, Some(&Frame::Overloaded), 0);
+        if let Some(Entry { state: State::Unread(count), bytes, .. }) =
             self.lanes.last_unanswered()
         {
             (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
             self.held.pending_bytes += OVERLOADED.len();
         } else {
-            self.push(Entry { state: State::Done(frame), arrived_ms, ..Entry::default() }, 0);
+            self.push(Entry { state: State::Unread(1), arrived_ms, ..Entry::default() }, 0);
         }
         if command.is_some_and(CommandId::writes) {
             self.fail_at_start(Admission::Refuse, Tags::All, Cause::Other);

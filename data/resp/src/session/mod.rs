@@ -299,7 +299,7 @@ impl Session {
         self.held.pending_bytes -= bytes;
         match start {
             // It found no room, so its tags were not even read.
-            Start::Done(frame @ Frame::Overloaded(_)) => {
+            Start::Done(frame @ Frame::Overloaded) => {
                 self.push_done(service, entry, frame);
                 if name.is_some_and(CommandId::writes) || self.transaction.is_open() {
                     self.fail_at_start(Admission::Refuse, Tags::All, Cause::Other);

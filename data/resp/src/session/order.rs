@@ -22,7 +22,7 @@ impl Session {
 
     /// Lets later input run, as far as the failures among these replies go.
     pub fn forget_failures(&mut self, service: &mut Service, replied: Replied) {
-        let unstarted = self.waiting.len() + usize::from(self.parser.is_midway());
+        let unstarted = self.waiting.len() + usize::from(self.parser.holds_request());
         self.order.dependencies.end_after(unstarted, replied);
         self.advance(service);
     }

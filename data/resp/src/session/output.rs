@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use countersign_types::encoded::Buffer;
 
-use crate::frame::{self, CRLF, Frame, OVERLOADED, Protocol};
+use crate::frame::{self, CRLF, Frame, Protocol};
 use crate::limits::MAX_HELD_BYTES;
 
 /// A buffer that has grown to this size takes no further reply, so that none is ever moved. And a text this large
@@ -58,12 +58,8 @@ impl Output {
                 frame::number(b'*', count, &mut self.last);
                 self.push_text(text, 0);
             }
-            Frame::Overloaded(count) => (0..count).for_each(|_| {
-                self.open(&mut Vec::new()).last.extend_from_slice(OVERLOADED);
-                self.has_error = true;
-            }),
             _ => {
-                self.has_error |= matches!(frame, Frame::Error(_) | Frame::Stopped);
+                self.has_error |= matches!(frame, Frame::Error(_) | Frame::Overloaded | Frame::Stopped);
                 frame.encode(protocol, &mut self.last);
             }
         }

@@ -42,7 +42,7 @@ impl Session {
         let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
         let is_stopped = self.order.dependencies.stops(Tags::Lanes(&lanes), writes).is_some();
         if admission == Admission::Refuse || is_stopped {
-            let frame = if admission == Admission::Refuse { Frame::Overloaded(1) } else { Frame::Stopped };
+            let frame = if admission == Admission::Refuse { Frame::Overloaded } else { Frame::Stopped };
             self.push_done(service, entry, frame);
             if writes {
                 self.fail_at_start(admission, Tags::Lanes(&lanes), Cause::Other);

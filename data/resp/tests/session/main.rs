@@ -8,6 +8,7 @@ mod failures;
 mod greed;
 mod known_issues;
 mod listing;
+mod own_replies;
 mod pacing;
 mod pipelines;
 mod purges;

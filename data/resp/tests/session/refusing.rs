@@ -1,6 +1,7 @@
 //! Input that the router has no time for.
 
 use countersign_resp::Admission::{Admit, Refuse};
+use countersign_types::Failure;
 
 use crate::world::World;
 
@@ -78,4 +79,14 @@ fn refusals_behind_an_unanswered_request_do_not_stop_reading_until_they_fill_mem
     world.run_commands();
     assert!(world.session.wanted_bytes() > 0, "a client that reads last would wait for ever");
     assert_eq!(world.take_first_words().len(), 1 + count);
+}
+
+#[test]
+fn refusals_behind_a_watched_exec_that_failed_for_overload_keep_their_replies() {
+    let mut world = World::new();
+    world.script("WATCH a; MULTI; INCR a => +OK +OK +QUEUED");
+    world.send("EXEC");
+    let (exec, _) = world.take_only_command();
+    world.session.handle_result(&mut world.service, exec, Err(Failure::Overloaded));
+    assert_eq!(run(&mut world, &[(Refuse, "SET b 1; SET c 1")]), "-EXECABORT -TRYAGAINLATER -TRYAGAINLATER");
 }

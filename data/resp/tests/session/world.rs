@@ -112,6 +112,11 @@ pub fn most_tags() -> String {
     (0..MAX_TAGS).map(|at| format!(" t{at}")).collect()
 }
 
+pub fn encode(words: &[&str]) -> Vec<u8> {
+    let strings = String::from_iter(words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())));
+    format!("*{}\r\n{strings}", words.len()).into()
+}
+
 pub fn user(name: &str) -> User {
     User::new(name, b"secret", Hash::default())
 }
@@ -185,14 +190,8 @@ impl World {
 
     /// Sends requests, which semicolons separate, without running their commands.
     pub fn send(&mut self, requests: &str) {
-        let mut bytes = String::new();
-        for request in requests.split(';') {
-            bytes += &format!("*{}\r\n", request.split_whitespace().count());
-            for word in request.split_whitespace().map(|word| word.trim_matches('"')) {
-                bytes += &format!("${}\r\n{word}\r\n", word.len());
-            }
-        }
-        self.send_bytes(bytes.as_bytes());
+        let encode = |request: &str| encode(&Vec::from_iter(request.split_whitespace().map(|word| word.trim_matches('"'))));
+        self.send_bytes(&Vec::from_iter(requests.split(';').flat_map(encode)));
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
@@ -270,7 +269,7 @@ impl World {
         self.take_lines().replace("\r\n", " ").trim_end().into()
     }
 
-    fn take_lines(&mut self) -> String {
+    pub fn take_lines(&mut self) -> String {
         let mut bytes = Vec::new();
         while let piece @ [_, ..] = self.session.output() {
             bytes.extend_from_slice(piece);
