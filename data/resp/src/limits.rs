@@ -12,6 +12,10 @@ pub(crate) const MAX_LAG_MS: Millis = 500;
 pub(crate) const EARLIER_FOR_OLD_GO_REDIS_MS: Millis = 1_250;
 /// A client that has all its replies and sends nothing for this long is not in the middle of a pipeline.
 pub(crate) const PAUSE_MS: Millis = 1_000;
+/// That holds for a pipeline below this size, which leaves its client in one write and one packet.
+pub(crate) const ONE_PIECE_BYTES: usize = 1 << 10;
+/// A client that moves no byte for this long hangs. That is twice the time after which stock clients give up.
+pub const HUNG_CLIENT_MS: Millis = 10_000;
 /// A pipeline of up to this size is no bulk load, so its wait for a slow access log counts toward its time.
 pub(crate) const SHORT_PIPELINE_BYTES: u64 = 128 << 10;
 /// `DELRANGE` begins no further range after this long, so that it can say exactly where it stopped.

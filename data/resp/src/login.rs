@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use countersign_types::Bytes;
+use countersign_types::{Bytes, Millis};
 
 use crate::access::{Event, Record};
 use crate::frame::{Frame, Protocol};
@@ -27,6 +27,8 @@ pub(crate) struct Login {
     /// The edition of the service's users against which `user` was last checked.
     users_edition: u64,
     pub(crate) lapse: Lapse,
+    /// When it last had a user, unless its client has paused since without one.
+    pub(crate) trusted_ms: Option<Millis>,
     /// Whether the last request was `CLIENT CACHING`. valkey-go ignores its error, and would cache the next reply.
     pub(crate) would_cache: bool,
 }
@@ -57,8 +59,8 @@ impl Login {
     }
 
     pub(crate) fn reset(&mut self) {
-        *self =
-            Self { address: self.address, library: self.library, lapse: self.lapse, ..Self::new(self.id) };
+        let Self { address, library, lapse, trusted_ms, .. } = *self;
+        *self = Self { address, library, lapse, trusted_ms, ..Self::new(self.id) };
     }
 
     /// Takes on the user's new rights, or logs them out if their password no longer holds. Returns whether the users have
@@ -83,6 +85,16 @@ impl Login {
             user.check_key(key).is_ok()
                 && !(writes && (user.read_only || user.is_write_once(key) || service.access.with_writes))
         })
+    }
+
+    pub(crate) fn tick(&mut self, now_ms: Millis, has_paused: bool) {
+        if has_paused {
+            self.trusted_ms = None;
+            self.end_recent_lapse();
+        }
+        if self.user.is_some() {
+            self.trusted_ms = Some(now_ms);
+        }
     }
 
     pub(crate) fn end_recent_lapse(&mut self) {
@@ -162,6 +174,7 @@ impl Login {
             return Err(Frame::error("WRONGPASS", "invalid username-password pair or user is disabled."));
         };
         (self.user, self.password) = (Some(user), Password(password.to_vec()));
+        self.trusted_ms = Some(service.now_ms);
         self.end_recent_lapse();
         service.log(self.record(Event::LoggedIn));
         Ok(())

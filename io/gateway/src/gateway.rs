@@ -154,7 +154,7 @@ impl Gateway {
     pub fn stop(mut self) -> Result<(), GatewayError> {
         self.listener = None;
         self.tell_all(|| Input::Finish);
-        let deadline = Instant::now() + STOP_WITHIN;
+        let deadline = Instant::now() + Duration::from_millis(STOP_WITHIN_MS);
         while self.loads().any(|load| load.clients > 0) && Instant::now() < deadline {
             self.turn()?;
         }

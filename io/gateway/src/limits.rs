@@ -14,8 +14,9 @@ pub(crate) const MAX_DISPLACING: usize = 4;
 /// Besides its links: the poller, the links' handle to it, and the waker.
 pub(crate) const DESCRIPTORS_PER_THREAD: usize = 3;
 pub(crate) const ACCEPTS_PER_TURN: usize = 64;
-/// Every command is answered within 4 s, so whatever is left after this is a client that does not read.
-pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(5);
+/// A stop waits for clients that go on sending a pipeline, or taking its replies. The longest that a router takes in needs about
+/// a minute, so this only keeps one that trickles from holding a stop up for good.
+pub(crate) const STOP_WITHIN_MS: Millis = 300_000;
 /// The rest of a pipeline is served for this long after a stop has begun, which leaves it time to be answered. Then it is refused.
 pub(crate) const SERVE_WHILE_STOPPING_MS: Millis = 1_000;
 /// After a restart, every client's pool dials at once.
@@ -27,15 +28,15 @@ pub(crate) const LOGIN_WITHIN_MS: Millis = 60_000;
 /// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
 /// among them. So input is read and dropped until the client closes too, or for this long.
 pub(crate) const LINGER_MS: Millis = 1_000;
+/// Replies beyond this may not fit in the client's own socket, so it gets as long to fetch them as one that hangs.
+pub(crate) const DELIVERED_BYTES: usize = 32 << 10;
 /// A client that waits for each reply sends its next request within this time.
 pub(crate) const PROMPT_MS: Millis = 4;
 /// Small replies leave in one write. A large value takes three, with what comes before and after it.
 pub(crate) const WRITES_PER_VISIT: usize = 3;
 
-/// While memory is short, a connection that holds at least this much is closed once its client has hung for this long.
-/// That is twice the time after which stock clients give up.
+/// While memory is short, a connection that holds at least this much is closed once its client hangs.
 pub(crate) const EVICTED_BYTES: usize = 8 << 10;
-pub(crate) const HUNG_CLIENT_MS: Millis = 10_000;
 /// A shard tells the others what it holds whenever that has changed by this much.
 pub(crate) const POSTED_BYTES: usize = 256 << 10;
 /// Most pipelines are read within this time, and need not be copied. A visit then reads this often.

@@ -145,7 +145,7 @@ impl Shard {
 
     /// Closes a connection for want of room.
     fn reject(&mut self, index: usize) {
-        let is_busy_user = |c: &&mut Connection| c.session.is_authenticated() && !c.is_at_rest();
+        let is_busy_user = |c: &&mut Connection| !c.is_stranger() && !c.is_at_rest(self.service.now_ms);
         if let Some(connection) = self.slots.all[index].connection.as_mut().filter(is_busy_user)
             && !connection.may_be_evicted(self.service.now_ms)
         {

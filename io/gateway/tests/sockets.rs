@@ -6,6 +6,7 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use countersign_credentials::{Credentials, write_private};
 use countersign_gateway::{Config, Gateway, GatewayError, TlsFiles, User, users};
@@ -257,6 +258,33 @@ fn stopping_answers_the_commands_already_taken() {
     let replies = read_all(stream);
     assert!(replies == "+OK\r\n:1\r\n" || replies.starts_with("+OK\r\n-UNKNOWN"), "{replies}");
     served.stop();
+}
+
+#[test]
+fn stopping_waits_for_a_client_that_takes_its_replies_slowly_but_not_for_one_that_hangs() {
+    const VALUES: usize = 40;
+    let cluster = small_cluster();
+    let served = Served::start(&cluster, plain_config());
+    let echo = format!("*2\r\n$4\r\nECHO\r\n${MIB}\r\n{}\r\n", "v".repeat(MIB));
+    let [slow, _hung] = ["slow", "hung"].map(|key| {
+        let mut client = served.client();
+        client.insist(&["DEL", key]);
+        let stream = served.raw(format!("AUTH {PASSWORD}\r\n{}INCR {key}\r\n", echo.repeat(VALUES)));
+        eventually("its write has run", || match client.insist(&["GET", key]) {
+            Reply::Nil => Err("not yet".into()),
+            _ => Ok(()),
+        });
+        stream
+    });
+    // A router's process would end here, and take the unsent replies with it.
+    let stopping = thread::spawn(move || served.stop());
+    for _ in 0..VALUES / 2 {
+        (&slow).read_exact(&mut vec![0; MIB]).unwrap();
+        thread::sleep(Duration::from_millis(300));
+        assert!(!stopping.is_finished(), "the router has ended with replies unsent");
+    }
+    assert!(read_all(slow).ends_with(":1\r\n"));
+    eventually("the router ends", || if stopping.is_finished() { Ok(()) } else { Err("it runs".into()) });
 }
 
 #[test]

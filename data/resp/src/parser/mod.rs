@@ -134,7 +134,9 @@ impl Parser {
                     self.held = words;
                     length
                 }
-                Ok(Stop::End) | Err(_) => self.scan.length + self.scan.drop_unwanted(&data[self.scan.length..]),
+                Ok(Stop::End) | Err(_) => {
+                    self.scan.length + self.scan.drop_unwanted(&data[self.scan.length..])
+                }
             };
             *input = &whole[if is_held { 0 } else { used }..];
             let lies_in_input = matches!(stop?, Stop::End) && !is_held;

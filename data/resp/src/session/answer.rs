@@ -21,9 +21,7 @@ impl Session {
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
         (self.pace.room, self.pace.lag_ms) = (service.room, service.lag_ms.min(MAX_LAG_MS));
         self.check_login(service);
-        if self.has_paused(now_ms) {
-            self.login.end_recent_lapse();
-        }
+        self.login.tick(now_ms, self.has_paused(now_ms));
         self.logging.tick(now_ms);
         self.tick_pace(now_ms);
         self.advance(service);

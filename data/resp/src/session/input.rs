@@ -42,7 +42,7 @@ impl Session {
         mut input: &'a [u8],
     ) -> &'a [u8] {
         let arrived_ms = self.input_began_ms(arrived_ms);
-        (self.pace.read_ms, self.pace.room) = (service.now_ms, service.room);
+        self.note_input(service, input.len(), arrived_ms);
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
@@ -133,6 +133,11 @@ impl Session {
         if self.ending { &[] } else { input }
     }
 
+    /// Refuses the requests that have been read, but have yet to start.
+    pub fn refuse_waiting(&mut self) {
+        self.waiting.iter_mut().for_each(|request| request.admission = Admission::Refuse);
+    }
+
     /// Whether it takes no more input, after `QUIT` or a protocol error.
     pub fn is_ending(&self) -> bool {
         self.ending
@@ -183,9 +188,7 @@ impl Session {
     fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
         service.refused += 1;
         service.counts.record(command, Some(&Frame::Overloaded), 0);
-        if let Some(Entry { state: State::Unread(count), bytes, .. }) =
-            self.lanes.last_unanswered()
-        {
+        if let Some(Entry { state: State::Unread(count), bytes, .. }) = self.lanes.last_unanswered() {
             (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
             self.held.pending_bytes += OVERLOADED.len();
         } else {

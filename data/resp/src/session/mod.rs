@@ -226,24 +226,33 @@ impl Session {
         self.output.next()
     }
 
+    /// Whether [`Session::output`] is all that the client is owed.
+    pub fn is_output_last(&self) -> bool {
+        self.is_answered() && self.output.len() == self.output.next().len()
+    }
+
     /// Notes that the first `written` bytes of [`Session::output`] have been written.
     pub fn advance_output(&mut self, service: &mut Service, written: usize) {
         self.output.advance(written, &mut service.spare_buffers);
         if written > 0 {
-            self.pace.note_written(service.now_ms);
+            self.pace.note_written(written, service.now_ms);
         }
         self.pace.unwritten_ms.take_if(|_| self.output.len() == 0);
     }
 
     /// Whether every request has been answered, and every answer written.
     pub fn is_idle(&self) -> bool {
-        self.lanes.unanswered().len() == 0 && self.output.len() == 0
+        self.is_answered() && self.output.len() == 0
+    }
+
+    #[inline]
+    fn is_answered(&self) -> bool {
+        self.lanes.unanswered().len() == 0 && self.waiting.is_empty()
     }
 
     /// Gives back the room that a deep pipeline left once it is answered, which no bound on buffered bytes counts.
     pub fn shrink(&mut self) {
-        let is_answered = self.lanes.unanswered().len() == 0;
-        if is_answered && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
+        if self.is_answered() && self.lanes.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
             self.waiting = VecDeque::new();
             self.logging.shrink();
             self.lanes.shrink();
@@ -257,6 +266,11 @@ impl Session {
 
     pub fn is_authenticated(&self) -> bool {
         self.login.user.is_some()
+    }
+
+    /// When it last had a login. It is `None` once its client has paused without one, and so can be owed no reply.
+    pub fn trusted_ms(&self) -> Option<Millis> {
+        self.login.trusted_ms
     }
 
     /// Roughly the memory that the connection holds.

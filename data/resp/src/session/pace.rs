@@ -13,9 +13,9 @@ use super::room::Room;
 use super::{Admission, Session};
 use crate::lanes::Entry;
 use crate::limits::{
-    ANSWER_WITHIN_MS, HELD_BACK_MS, LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
-    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
-    STALLED_MS,
+    ANSWER_WITHIN_MS, HELD_BACK_MS, HUNG_CLIENT_MS, LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS,
+    MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS,
+    SHARE_REQUESTS, SHORT_PIPELINE_BYTES, STALLED_MS,
 };
 use crate::login::Lapse;
 use crate::service::Service;
@@ -50,8 +50,13 @@ pub(super) struct Pace {
     pub(super) was_deep: bool,
     pub(super) paced_ms: Millis,
     /// When input last came, and when output last left.
-    pub(super) read_ms: Millis,
+    read_ms: Millis,
     written_ms: Millis,
+    /// When that input's time began.
+    newest_ms: Millis,
+    /// The bytes that have come and left since input last found the session at rest.
+    pipeline_bytes: usize,
+    replied_bytes: usize,
     /// When the last two requests failed that had used up their time, the earlier first.
     late_ms: [Option<Millis>; 2],
     /// When the oldest request arrived whose reply has not been written.
@@ -60,6 +65,8 @@ pub(super) struct Pace {
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
     is_cut_short: bool,
+    /// Whether input lies unread.
+    has_backlog: bool,
     /// These two are the [`Service`]'s.
     pub(super) room: Room,
     pub(super) lag_ms: Millis,
@@ -103,7 +110,8 @@ impl Pace {
     }
 
     #[inline]
-    pub(super) fn note_written(&mut self, now_ms: Millis) {
+    pub(super) fn note_written(&mut self, bytes: usize, now_ms: Millis) {
+        self.replied_bytes += bytes;
         self.written_ms = now_ms;
         if self.progress == Progress::Jammed {
             self.progress = Progress::Stalled;
@@ -121,7 +129,7 @@ impl Session {
     /// How much to read next: none while the session is full, or else the connection's fair share.
     pub fn wanted_bytes(&self) -> usize {
         // A client that writes a whole pipeline before it reads is owed its replies, though its login lapses meanwhile.
-        let is_trusted = self.is_authenticated() || self.login.lapse != Lapse::Never;
+        let is_trusted = self.login.trusted_ms.is_some() || self.login.lapse != Lapse::Never;
         let max_bytes = if is_trusted { self.most_held_bytes() } else { MAX_UNAUTHENTICATED_BYTES };
         // A run of refusals takes one entry.
         let has_room = match self.pace.is_overdue() {
@@ -155,6 +163,7 @@ impl Session {
         let library = self.login.library;
         let is_timed = library.times_whole_pipelines() || (library.times_only_writing() && is_blocked);
         self.pace.timer_ms = since_ms.filter(|_| is_timed || self.pace.is_cut_short);
+        self.pace.has_backlog = since_ms.is_some();
         self.pace.is_cut_short &= since_ms.is_some();
     }
 
@@ -223,8 +232,44 @@ impl Session {
                 || self.deadline_clock(now_ms) < self.pace.written_ms + ANSWER_WITHIN_MS)
     }
 
-    pub(super) fn has_paused(&self, now_ms: Millis) -> bool {
-        self.is_idle() && !self.parser.is_midway() && now_ms >= self.pace.read_ms + PAUSE_MS
+    #[inline]
+    pub(super) fn note_input(&mut self, service: &Service, bytes: usize, began_ms: Millis) {
+        self.pace.room = service.room;
+        if bytes == 0 {
+            return;
+        }
+        if self.is_at_rest() {
+            (self.pace.pipeline_bytes, self.pace.replied_bytes) = (0, 0);
+        }
+        self.pace.pipeline_bytes += bytes;
+        (self.pace.read_ms, self.pace.newest_ms) = (service.now_ms, began_ms);
+    }
+
+    #[inline]
+    fn is_at_rest(&self) -> bool {
+        self.is_idle() && !self.parser.is_midway() && !self.pace.has_backlog
+    }
+
+    /// Whether its client is surely not in the middle of a pipeline.
+    pub fn has_paused(&self, now_ms: Millis) -> bool {
+        let pause_ms = if self.pace.pipeline_bytes < ONE_PIECE_BYTES { PAUSE_MS } else { HUNG_CLIENT_MS };
+        self.is_at_rest() && now_ms >= self.pace.read_ms + pause_ms
+    }
+
+    /// Whether the rest of a pipeline may yet come, though its input has stalled. Between two requests that looks the same as
+    /// its end, so a long pipeline gets all the time that its last reply can wait.
+    pub fn may_go_on(&self, now_ms: Millis) -> bool {
+        match self.parser.is_midway() {
+            true => now_ms < self.pace.read_ms + HUNG_CLIENT_MS,
+            false => {
+                self.pace.pipeline_bytes >= ONE_PIECE_BYTES && !self.is_too_late(self.pace.newest_ms, now_ms)
+            }
+        }
+    }
+
+    /// How much has been written in reply to its client's latest pipeline.
+    pub fn replied_bytes(&self) -> usize {
+        self.pace.replied_bytes
     }
 
     /// When the time of input begins that the caller dates at `arrived_ms`.

@@ -190,7 +190,9 @@ impl World {
 
     /// Sends requests, which semicolons separate, without running their commands.
     pub fn send(&mut self, requests: &str) {
-        let encode = |request: &str| encode(&Vec::from_iter(request.split_whitespace().map(|word| word.trim_matches('"'))));
+        let encode = |request: &str| {
+            encode(&Vec::from_iter(request.split_whitespace().map(|word| word.trim_matches('"'))))
+        };
         self.send_bytes(&Vec::from_iter(requests.split(';').flat_map(encode)));
     }
 

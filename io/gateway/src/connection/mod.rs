@@ -1,18 +1,18 @@
 //! One client's socket and RESP session, from the first byte to a clean close.
 
+mod stopping;
 mod waits;
 
 use std::collections::VecDeque;
 use std::io::Write;
 
 use countersign_net::{LinkError, Stream};
-use countersign_resp::{Admission, Replied, Service, Session};
+use countersign_resp::{Admission, HUNG_CLIENT_MS, Replied, Service, Session};
 use countersign_types::Millis;
 
 use crate::gauges::Counts;
 use crate::limits::{
-    HANDSHAKE_BYTES, HUNG_CLIENT_MS, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS,
-    STALLED_INPUT_MS, WRITES_PER_VISIT,
+    HANDSHAKE_BYTES, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS, STALLED_INPUT_MS, WRITES_PER_VISIT,
 };
 use waits::Waits;
 
@@ -53,7 +53,7 @@ pub struct Connection {
     refusing_ms: Option<Millis>,
     holds_replies: bool,
     waits: Waits,
-    /// Since when the router has been stopping, while this connection is [kept open](Connection::stop).
+    /// When it was told to [stop](Connection::stop).
     stopping_ms: Option<Millis>,
 }
 
@@ -95,7 +95,7 @@ impl Connection {
     }
 
     pub fn can_write(&self) -> bool {
-        self.stream.is_writable() && !self.session.output().is_empty() && !self.holds_replies
+        self.stream.is_writable() && !self.output().is_empty() && !self.holds_replies
     }
 
     /// Whether input that comes now was not set off by the last reply: another is owed, or it lay idle in a pool.
@@ -111,19 +111,24 @@ impl Connection {
     }
 
     /// Whether it is between two pipelines.
-    pub fn is_at_rest(&self) -> bool {
-        self.session.is_idle() && !self.session.is_midway() && !self.has_input()
+    pub fn is_at_rest(&self, now_ms: Millis) -> bool {
+        let may_resend = self.session.resends_pipelines() && !self.session.has_paused(now_ms);
+        self.session.is_idle() && !self.session.is_midway() && !self.has_input() && !may_resend
+    }
+
+    /// Whether it has no login, and is not finishing a pipeline that it began with one.
+    pub fn is_stranger(&self) -> bool {
+        self.session.trusted_ms().is_none()
     }
 
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
     }
 
-    /// What it may be holding, if it is not logged in. TLS does not tell what it buffers, but neither it nor
+    /// What it may be holding, if it is a stranger's. TLS does not tell what it buffers, but neither it nor
     /// the session can hold much more than has passed through.
-    /// What a user sent before its login ended does not count, or a new password would close its whole pool.
     pub fn anonymous_bytes(&mut self) -> Option<usize> {
-        if self.session.is_authenticated() {
+        if !self.is_stranger() {
             self.stream.traffic_bytes = 0;
             return None;
         }
@@ -172,8 +177,8 @@ impl Connection {
         match (more, self.phase) {
             (Err(_), _) | (Ok(false), Phase::Lingering { .. }) => self.phase = Phase::Closed,
             // A user who is still writing has not read the last replies yet.
-            (Ok(true), Phase::Lingering { .. }) if count > 0 && self.session.is_authenticated() => {
-                self.phase = Phase::Lingering { until_ms: service.now_ms + LINGER_MS };
+            (Ok(true), Phase::Lingering { .. }) if count > 0 && !self.is_stranger() => {
+                self.linger(service.now_ms)
             }
             _ if self.session.is_ending() || (self.has_ended && self.left_over.is_empty()) => self.finish(),
             _ => {}
@@ -196,12 +201,9 @@ impl Connection {
     pub fn write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) {
         self.session.advance(service);
         self.refusing_ms = self.session.refuses_everything().then(|| self.refusing_ms.unwrap_or(now_ms));
-        let may_be_last = self.stopping_ms.is_some() && !self.has_input();
-        if may_be_last && now_ms >= self.read_ms + STALLED_INPUT_MS {
-            self.finish();
-        }
+        self.finish_after_pipeline(now_ms);
         self.holds_replies = self.phase == Phase::Open
-            && (may_be_last || self.refusing_ms.is_some_and(|since_ms| self.awaits_pause(since_ms, now_ms)))
+            && self.refusing_ms.is_some_and(|since_ms| self.awaits_pause(since_ms, now_ms))
             && !self.session.is_output_due(now_ms);
         if matches!(self.phase, Phase::Open | Phase::Finishing)
             && !self.holds_replies
@@ -221,45 +223,19 @@ impl Connection {
             && now_ms < self.written_ms + self.written_ms.saturating_sub(refusing_ms)
     }
 
-    /// The router is stopping. A client that would resend its pipeline from the start is first read to the end of it. Such
-    /// a client sends nothing more until it has the replies, so they wait until its input has paused.
-    pub fn stop(&mut self, now_ms: Millis) {
-        if self.session.resends_pipelines() {
-            self.stopping_ms.get_or_insert(now_ms);
-        } else {
-            self.finish();
-        }
-    }
-
-    /// Takes no more commands, and closes once those already taken are answered.
-    fn finish(&mut self) {
-        if self.phase == Phase::Open {
-            (self.phase, self.left_over) = (Phase::Finishing, VecDeque::new());
-        }
-    }
-
     /// Returns whether the connection now needs a visit.
     pub fn tick(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) -> bool {
-        let (busy, was_authenticated) = (!self.session.is_idle(), self.session.is_authenticated());
-        if was_authenticated {
-            self.trusted_ms = now_ms;
-        }
-        let expired = match self.phase {
-            Phase::Lingering { until_ms } => now_ms >= until_ms,
-            _ => now_ms >= self.trusted_ms + LOGIN_WITHIN_MS,
-        };
-        if expired {
-            counts.login_timeouts += u64::from(self.phase == Phase::Open);
-            self.phase = Phase::Closed;
-        }
+        let (busy, was_stranger) = (!self.session.is_idle(), self.is_stranger());
         self.time_backlog();
         self.session.handle_tick(service, now_ms);
         self.session.shrink();
-        expired
+        self.trusted_ms = self.session.trusted_ms().unwrap_or(self.trusted_ms);
+        self.expire(counts, now_ms);
+        self.is_closed()
             || busy
             || self.can_read_ahead(now_ms)
             || self.stopping_ms.is_some()
-            || was_authenticated != self.session.is_authenticated()
+            || was_stranger != self.is_stranger()
     }
 
     fn try_write(
@@ -270,14 +246,14 @@ impl Connection {
     ) -> Result<(), LinkError> {
         let mut horizon = None;
         for _ in 0..WRITES_PER_VISIT {
-            if !self.stream.is_writable() || (!self.stream.has_unsent() && self.session.output().is_empty()) {
+            if !self.stream.is_writable() || (!self.stream.has_unsent() && self.output().is_empty()) {
                 break;
             }
             // Just after the write, the client's answer to it could already be there.
             if let Some(replied) = self.session.replied() {
                 horizon = Some((replied, self.stream.arrived_bytes()?));
             }
-            let count = self.stream.write(self.session.output())?;
+            let count = self.stream.write(&self.session.output()[..self.output().len()])?;
             self.session.advance_output(service, count);
             self.written_ms = now_ms;
             counts.socket_writes += 1;
@@ -290,7 +266,7 @@ impl Connection {
         let done = self.session.is_closed() || (self.phase == Phase::Finishing && self.session.is_idle());
         if done && !self.stream.has_unsent() {
             self.stream.finish()?;
-            self.phase = Phase::Lingering { until_ms: now_ms + LINGER_MS };
+            self.linger(now_ms);
         }
         Ok(())
     }

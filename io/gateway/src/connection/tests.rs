@@ -1,13 +1,13 @@
 use std::io::Read;
 use std::ops::RangeInclusive;
 
-use countersign_testkit::eventually;
+use countersign_testkit::{PATIENCE, eventually};
 use countersign_types::Failure;
 use countersign_types::command::{Reply, Value};
 use countersign_types::encoded::EncodedCommand;
 
 use super::*;
-use crate::limits::{READ_BYTES, SWEEP_EVERY_MS};
+use crate::limits::{LOGIN_WITHIN_MS, READ_BYTES, SWEEP_EVERY_MS};
 
 /// Two round trips serve 17 pairs of a write and a read, so this makes each pair take 20 ms.
 const SLOW_TRIP_MS: Option<Millis> = Some(170);
@@ -17,6 +17,7 @@ struct Pair {
     service: Service,
     connection: Connection,
     client: std::net::TcpStream,
+    fetched: String,
 }
 
 impl Pair {
@@ -26,7 +27,9 @@ impl Pair {
         let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
         let connection =
             Connection::new(Stream::accepted(socket, None).unwrap(), Session::new(&mut service), 0);
-        let mut pair = Self { service, connection, client: listener.accept().unwrap().0 };
+        let mut pair =
+            Self { service, connection, client: listener.accept().unwrap().0, fetched: String::new() };
+        pair.client.set_read_timeout(Some(PATIENCE)).unwrap();
         pair.send("AUTH sesame\r\n");
         pair.read();
         pair
@@ -98,6 +101,34 @@ impl Pair {
         let words = format!("CLIENT SETINFO LIB-NAME {name}\r\nCLIENT SETINFO LIB-VER {version}\r\n");
         assert_eq!(pair.run(&words, 0..=0, None), ["+OK"; 3]);
         pair
+    }
+
+    /// One turn of a shard whose cluster answers at once. Returns how many commands ran.
+    fn turn(&mut self, now_ms: Millis) -> usize {
+        self.service.now_ms = now_ms;
+        self.connection.note_input(now_ms);
+        self.connection.tick(&mut self.service, &mut Counts::default(), now_ms);
+        while self.connection.can_read() {
+            self.read();
+        }
+        let mut ran = 0;
+        while let Some((ticket, _)) = self.connection.session.poll_command(0) {
+            self.connection.session.handle_result(
+                &mut self.service,
+                ticket,
+                Ok(Reply::One(Value::Ok).into()),
+            );
+            ran += 1;
+        }
+        let mut counts = Counts::default();
+        self.connection.write(&mut self.service, &mut counts, now_ms);
+        (&self.client).take(counts.output_bytes).read_to_string(&mut self.fetched).unwrap();
+        ran
+    }
+
+    /// How many replies the client has had whole in those turns.
+    fn replies(&self) -> usize {
+        self.fetched.matches('\n').count()
     }
 
     fn take_keys(&mut self) -> Vec<Vec<u8>> {
@@ -284,25 +315,78 @@ fn a_stop_waits_for_the_end_of_a_pipeline_that_its_client_would_resend() {
     pair.connection.stop(0);
     for (now_ms, is_served) in [(0, true), (400, true), (800, true), (1_200, false)] {
         pair.send(&format!("SET k{now_ms} 1\r\n"));
-        pair.connection.tick(&mut pair.service, &mut Counts::default(), now_ms);
-        pair.service.now_ms = now_ms;
-        pair.connection.read(&mut pair.service, Admission::Admit, READ_BYTES);
-        let command = pair.connection.session.poll_command(0);
-        assert_eq!(command.is_some(), is_served, "at {now_ms} ms");
-        if let Some((ticket, _)) = command {
-            pair.connection.session.handle_result(
-                &mut pair.service,
-                ticket,
-                Ok(Reply::One(Value::Ok).into()),
-            );
-        }
-        pair.connection.write(&mut pair.service, &mut Counts::default(), now_ms);
-        assert_eq!(pair.connection.written_ms, 0, "a reply would set off the client's next pipeline");
+        assert_eq!(pair.turn(now_ms) == 1, is_served, "at {now_ms} ms");
+        assert_eq!(
+            pair.replies() as u64,
+            now_ms / 400,
+            "the last reply would set off the client's next pipeline"
+        );
     }
-    pair.connection.write(&mut pair.service, &mut Counts::default(), 1_200 + STALLED_INPUT_MS);
-    let mut replies = String::new();
-    pair.client.read_to_string(&mut replies).unwrap();
-    assert!(replies.starts_with("+OK\r\n+OK\r\n+OK\r\n-TRYAGAINLATER"), "{replies}");
+    pair.turn(1_200 + STALLED_INPUT_MS);
+    assert_eq!((pair.client.read(&mut [0]).unwrap(), pair.replies()), (0, 4));
+    assert!(pair.fetched.starts_with("+OK\r\n+OK\r\n+OK\r\n-TRYAGAINLATER"), "{}", pair.fetched);
+}
+
+fn writes(count: usize) -> String {
+    (0..count).map(|number| format!("SET k{number:04} 1\r\n")).collect()
+}
+
+/// redis-py would send the whole pipeline again after a closed connection, or a plain `NOAUTH`.
+#[test]
+fn a_pipeline_that_has_begun_to_run_is_answered_to_its_end_wherever_it_pauses() {
+    let (input, request) = (writes(200), writes(1).len());
+    let events: [fn(&mut Pair, Millis); 2] = [
+        |pair, now_ms| pair.connection.stop(now_ms),
+        |pair, _| pair.service.set_users(vec![crate::users::create("default", b"other")]),
+    ];
+    for (cut, event) in (100 * request..=101 * request).flat_map(|cut| events.map(|event| (cut, event))) {
+        let pause_ms = if cut % request == 0 { 3_000 } else { 9_000 };
+        for event_ms in [100, 1_500, pause_ms] {
+            let mut pair = Pair::of("redis-py", "8.2.1");
+            pair.send(&input[..cut]);
+            for now_ms in (0..=pause_ms + 4_000).step_by(100) {
+                if now_ms == event_ms {
+                    event(&mut pair, now_ms);
+                }
+                if now_ms == pause_ms {
+                    pair.send(&input[cut..]);
+                }
+                pair.turn(now_ms);
+                assert!(pair.replies() == 200 || pair.connection.anonymous_bytes().is_none());
+            }
+            assert_eq!(pair.replies(), 200, "cut at byte {cut}, with the event at {event_ms} ms");
+            assert!(!pair.fetched.contains("-NOAUTH "), "cut at byte {cut}, with the event at {event_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_stop_refuses_the_requests_that_still_wait_for_their_turn() {
+    let mut pair = Pair::of("redis-py", "8.2.1");
+    let first = pair.run(&"SET a 1\r\nSCAN 0\r\n".repeat(300), 0..=990, Some(40));
+    pair.connection.stop(1_000);
+    assert_eq!(first.len() + pair.run("", 1_000..=2_500, Some(40)).len(), 600);
+}
+
+#[test]
+fn a_client_that_logs_in_and_out_between_ticks_is_no_stranger() {
+    let mut pair = Pair::of("redis-py", "8.2.1");
+    for now_ms in (0..2 * LOGIN_WITHIN_MS).step_by(500) {
+        pair.send("AUTH sesame\r\nSET a 1\r\nRESET\r\n");
+        assert_eq!((pair.turn(now_ms), pair.connection.anonymous_bytes()), (1, None), "at {now_ms} ms");
+    }
+}
+
+#[test]
+fn a_removed_user_that_never_pauses_gets_its_replies_and_is_then_closed() {
+    let mut pair = Pair::of("any", "1");
+    pair.service.set_users(Vec::new());
+    for now_ms in (0..LOGIN_WITHIN_MS).step_by(500) {
+        pair.send("GET a\r\n");
+        pair.turn(now_ms);
+    }
+    pair.turn(LOGIN_WITHIN_MS);
+    assert_eq!((pair.client.read(&mut [0]).unwrap(), pair.replies()), (0, 120));
 }
 
 #[test]

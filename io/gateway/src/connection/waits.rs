@@ -4,7 +4,7 @@ use countersign_resp::Admission;
 use countersign_types::Millis;
 
 use super::{Connection, Phase};
-use crate::limits::{READ_AHEAD_AFTER_MS, READ_BYTES, READS_AHEAD_PER_VISIT, SERVE_WHILE_STOPPING_MS};
+use crate::limits::{READ_AHEAD_AFTER_MS, READ_BYTES, READS_AHEAD_PER_VISIT};
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -45,9 +45,8 @@ impl Connection {
         }
         let bytes = || self.stream.arrived_bytes().map_or(u64::MAX, |arrived| arrived - before);
         let dated = self.session.date_backlog(since_ms, now_ms, bytes);
-        let is_too_late = self.has_late_bytes()
-            || dated == Some(Admission::Refuse)
-            || self.stopping_ms.is_some_and(|since_ms| now_ms >= since_ms + SERVE_WHILE_STOPPING_MS);
+        let is_too_late =
+            self.has_late_bytes() || dated == Some(Admission::Refuse) || self.has_stopped_serving(now_ms);
         (if is_too_late { Admission::Refuse } else { offered }, dated.map_or(ready_ms, |_| since_ms))
     }
 

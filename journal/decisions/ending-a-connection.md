@@ -1,0 +1,28 @@
+# Ending a connection without a double write
+
+> **Routers and commands.** A router closes a connection only at the end of a pipeline, with all its replies sent, unless the client hangs. A stop waits for that.
+
+redis-py and go-redis resend a whole pipeline if their connection closes before its last reply. Five scripts got a double write out of a router that was alive. Each met a timer that closed a connection without asking what it was owed.
+
+RESP does not mark the end of a pipeline. A client that has paused between two commands looks just like one that waits for its replies.
+
+| Option | Verdict |
+|---|---|
+| Raise the stop's 5 s | Any fixed time is too short for some pipeline, and a hung client would always use all of it |
+| Never close, and refuse until the client leaves | A busy client never leaves, and would get errors in place of another router |
+| Hold every client's last reply for 3 s | A lone command leaves its client in one write, so nothing is gained. Clients with a timeout of 1 or 2 s would resend at every restart |
+| **Wait for as long as the rest of the pipeline could still come** | Chosen |
+
+None of the first three was built.
+
+| What has come | The pause that counts as its end |
+|---|---|
+| Part of a request | 10 s, after which a client counts as hung |
+| Whole requests of 1 KiB or more | Until the last reply is about to be late, which is 3.25 s |
+| Less, which fits one write and one packet | 500 ms |
+
+Meanwhile the router keeps back only the last byte of the replies, so the client cannot begin another pipeline. Before, it kept back all of them. We first meant to go on doing so, and to close when the oldest fell due. But that moment can fall within any short pause of a long pipeline.
+
+A client that stands still for over 3 s exactly between two commands of a pipeline still resends it. No router can wait longer, since the same client would time out if that command had been its last.
+
+A stop gives up after five minutes, so that a user who trickles cannot hold it up for good.
