@@ -1,7 +1,5 @@
 """A rebuilt range waits for `draft vouch` if its second voter was paused for `dead_after` while the third is down.
 
-This stages a likely cause of the rare failures of empty-rebuild-waits-for-down-voter, whose own pause lasts as long
-as `submit` and `locate` take.
 Trigger: both other new voters are paused at `submit`. One is killed, and the other goes on 5 s later.
 Expected: the keys take writes on the two live voters.
 Happens: the second was declared dead, so `Presence::covers` fails, and it will not take the survivor's image alone.

@@ -12,4 +12,4 @@
 
 **Cost.** None. The second copy still waits `dead_after` for the silent voter's image.
 
-**What is left.** On a busy machine the script failed in 2 of 27 later runs. In the one that was read, the range had begun, but its second copy would not take the survivor's image alone, and waited for `draft vouch` until the third voter was back. That is untraced. It is a case of the known issue in which one copy alone has a range's data.
+**What is left.** On a busy machine the script failed in 2 of 27 later runs. In the one that was read, the range had begun, but its second copy would not take the survivor's image alone, and waited for `draft vouch` until the third voter was back. That was [another bug](learner-keeps-rebuild-from-beginning.md).

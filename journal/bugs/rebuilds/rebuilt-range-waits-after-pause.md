@@ -8,4 +8,4 @@
 
 **Why it is open.** That wait is [what keeps one copy's word from being served](../../../docs/trust/second-opinions.md#when-only-one-source-is-left). We tried no fix.
 
-**Test.** The script of this name, which is expected to fail. This may be why `empty-rebuild-waits-for-down-voter` failed in 2 of 27 runs on a busy machine, which was not proved.
+**Test.** The script of this name, which is expected to fail.

@@ -19,6 +19,13 @@ pub fn is_survivor(copy: &State, seat: Seat, env: &Env) -> bool {
     env.chain.map().rebuilt_from(copy.range()).is_some_and(|(_, survivor)| survivor == seat.node)
 }
 
+/// Whether it is one of the first voters beside the survivor. A repair's learner asks for images too, but cannot begin.
+pub fn is_fellow(copy: &State, seat: Seat, env: &Env) -> bool {
+    let voters = env.recorded_voters(copy.range());
+    voters.is_none_or(|(_, voters)| voters.iter().any(|it| it.node == seat.node))
+        && !is_survivor(copy, seat, env)
+}
+
 /// Whether it is one of a rebuilt range's first voters, and has never had a part in that range.
 pub fn is_unborn(copy: &State, env: &Env) -> bool {
     env.chain.map().rebuilt_from(copy.range()).is_some()

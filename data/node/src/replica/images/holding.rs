@@ -59,8 +59,7 @@ impl Images {
             _ if is_stuck && hold.at.is_some_and(is_out_of_reach) => Offer::Behind,
             (offer, _) => offer,
         };
-        copy.has_let_another_begin |=
-            offer == Offer::Unborn && !first_copy::is_survivor(copy, asker, turn.env);
+        copy.has_let_another_begin |= offer == Offer::Unborn && first_copy::is_fellow(copy, asker, turn.env);
         Self::offer(copy, (asker, hold.nonce), offer, turn);
     }
 

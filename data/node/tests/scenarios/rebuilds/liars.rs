@@ -8,20 +8,6 @@ use countersign_types::wire::replica::{Action, Cursor, Note};
 use super::*;
 use crate::cluster::DEAD_AFTER_MS;
 
-fn is_between(sent: &Sent, from: ProcessId, to: ProcessId) -> bool {
-    (sent.from.id, sent.to) == (from, to) && matches!(sent.message, Message::Replica(_))
-}
-
-/// The new range, its survivor and its two other voters.
-fn rebuilt(cluster: &mut Cluster) -> (RangeId, [ProcessId; 3]) {
-    let [survivor, lost @ ..] = cluster.voters();
-    rebuild(cluster, &lost, survivor);
-    let range = cluster.map().ranges().next().unwrap();
-    let mut voters = Vec::from_iter(cluster.map().voters(range).iter().map(|seat| seat.node));
-    voters.sort_by_key(|&node| node != survivor);
-    (range, voters.try_into().unwrap())
-}
-
 /// Meanwhile the survivor tells `late` that the range has never had a leader.
 fn deny_having_served(cluster: &mut Cluster, survivor: ProcessId, late: ProcessId) {
     cluster.lost.clear();

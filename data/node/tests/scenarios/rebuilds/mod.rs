@@ -51,6 +51,20 @@ fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessI
     cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(FIRST));
 }
 
+fn is_between(sent: &Sent, from: ProcessId, to: ProcessId) -> bool {
+    (sent.from.id, sent.to) == (from, to) && matches!(sent.message, Message::Replica(_))
+}
+
+/// The new range, its survivor and its two other voters.
+fn rebuilt(cluster: &mut Cluster) -> (RangeId, [ProcessId; 3]) {
+    let [survivor, lost @ ..] = cluster.voters();
+    rebuild(cluster, &lost, survivor);
+    let range = cluster.map().ranges().next().unwrap();
+    let mut voters = Vec::from_iter(cluster.map().voters(range).iter().map(|seat| seat.node));
+    voters.sort_by_key(|&node| node != survivor);
+    (range, voters.try_into().unwrap())
+}
+
 fn get(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
     cluster.ask(0, Command::One(Op::Get { key: bytes(key) }))
 }
@@ -364,5 +378,20 @@ fn a_rebuilt_range_begins_beside_a_new_voter_whose_disk_is_full() {
     cluster.run(2 * crate::cluster::DEAD_AFTER_MS);
     rebuild(&mut cluster, &lost, survivor);
     cluster.run(10_000);
+    cluster.assert_holds("k");
+}
+
+#[test]
+fn a_repairs_learner_that_asks_first_does_not_keep_a_rebuilt_range_from_beginning() {
+    let mut cluster = Cluster::new(6, 1);
+    cluster.write("k");
+    let (range, [survivor, second, down]) = rebuilt(&mut cluster);
+    cluster.crash(down);
+    cluster.lose(move |sent| {
+        is_between(sent, survivor, second) && bodies(sent).iter().any(|it| matches!(it, Body::Image(_)))
+    });
+    cluster.run_until("the learner had asked", |it| it.tickets().iter().any(|(node, _)| *node != second));
+    cluster.heal();
+    cluster.run_until("it served", |it| it.copy(second, range).is_some_and(|it| it.applied.term > 1));
     cluster.assert_holds("k");
 }
