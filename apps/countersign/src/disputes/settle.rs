@@ -39,18 +39,21 @@ pub struct Args {
     /// Or give clients' keys this value, if no version is right
     #[arg(long, value_name = "VALUE", group = "ruling", allow_hyphen_values = true)]
     set: Option<OsString>,
-    /// Or delete the rows
+    /// Or delete clients' keys
     #[arg(long, group = "ruling")]
     delete: bool,
 }
 
 impl Args {
     pub fn draft(&self, access: &Access, panel: &Panel, charter: &Charter) -> Result<Settlement> {
-        let Versions { disputes, .. } = Versions::gather(&mut Nodes::connect(access, panel)?)?;
+        self.settlement(&Versions::gather(&mut Nodes::connect(access, panel)?)?, charter)
+    }
+
+    fn settlement(&self, Versions { disputes, unheard }: &Versions, charter: &Charter) -> Result<Settlement> {
         let is_chosen = |(dispute, held): &(&Dispute, &Held)| {
             self.ids.contains(&id(dispute)) || self.range.map(RangeId) == held.range()
         };
-        let chosen: Vec<_> = disputes.iter().filter(is_chosen).collect();
+        let (chosen, left): (Vec<_>, Vec<_>) = disputes.iter().partition(is_chosen);
         for named in &self.ids {
             ensure!(
                 chosen.iter().any(|(dispute, _)| id(dispute) == *named),
@@ -58,9 +61,21 @@ impl Args {
             );
         }
         ensure!(!chosen.is_empty(), "that range has no open dispute; `countersign disputes` lists them");
-        let rulings = chosen
-            .into_iter()
-            .map(|(dispute, held)| Ok((dispute.clone(), self.ruling(dispute, held, charter)?)));
+        // Only a transaction's list of locks frees them, so one node's lock beside another's list could stay for good.
+        let range_of_lock =
+            |(dispute, held): &(&Dispute, &Held)| held.range().filter(|_| dispute.row.space == Space::Locks);
+        let ranges = BTreeSet::from_iter(chosen.iter().filter_map(range_of_lock));
+        let parted = left.iter().filter(|it| range_of_lock(it).is_some_and(|range| ranges.contains(&range)));
+        let parted = Vec::from_iter(parted.filter(|(_, held)| !held.by.is_empty()).map(|(it, _)| id(it)));
+        ensure!(
+            parted.is_empty(),
+            "the rows of a range's transactions depend on each other, so settle these with them: {}",
+            parted.join(" ")
+        );
+        let rulings = chosen.into_iter().map(|(dispute, held)| {
+            let is_lost = held.by.is_empty() && unheard.is_empty();
+            Ok((dispute.clone(), self.ruling(dispute, held, is_lost, charter)?))
+        });
         let settlement = Settlement { charter: charter.number, rulings: rulings.collect::<Result<_>>()? };
         ensure!(
             settlement.rulings.len() <= MAX_DISPUTES
@@ -71,7 +86,15 @@ impl Args {
         Ok(settlement)
     }
 
-    fn ruling(&self, dispute: &Dispute, held: &Held, charter: &Charter) -> Result<Option<Bytes>> {
+    /// The absence of one of the range's own rows says something too: that an id is unused, a key unchanged since a snapshot,
+    /// or a transaction over. So such a row gets what some copy worked out, unless every version `is_lost`.
+    fn ruling(
+        &self,
+        dispute: &Dispute,
+        held: &Held,
+        is_lost: bool,
+        charter: &Charter,
+    ) -> Result<Option<Bytes>> {
         let row = describe(&dispute.row);
         if let Some(name) = &self.keep {
             let version = held.by.get(&serving(charter, name)?).cloned();
@@ -79,11 +102,12 @@ impl Args {
                 format!("{name} has shown no version of {row}; is it running, with a copy?")
             });
         }
-        let Some(value) = &self.set else { return Ok(None) };
         ensure!(
-            dispute.row.space == Space::Data,
-            "--set is for clients' keys; use --keep or --delete for {row}"
+            dispute.row.space == Space::Data || (self.delete && is_lost),
+            "--set and --delete are for clients' keys; use --keep for {row}. It can be deleted only once every node \
+             answers, and none has a version"
         );
+        let Some(value) = &self.set else { return Ok(None) };
         ensure!(value.len() <= MAX_VALUE_BYTES, "a value has at most {MAX_VALUE_BYTES} bytes");
         Ok(Some(Bytes::copy_from_slice(value.as_bytes())))
     }
@@ -163,4 +187,54 @@ fn silence_is_not_the_end_of_a_dispute() {
     assert!(!has_ended([a, b].iter(), &[b]));
     assert!(has_ended([a, b].iter(), &[c]));
     assert!(has_ended([].iter(), &[]));
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::dispute::Beginning;
+    use countersign_types::wire::replica::Cursor;
+    use countersign_types::{Limits, Member, PublicKey, Role};
+
+    use super::*;
+
+    const NODE: ProcessId = ProcessId(0);
+
+    /// Two rows of one range.
+    fn disputed(space: Space, has_version: bool) -> Versions {
+        let disputes = ["a", "b"].map(|key| {
+            let (row, since) =
+                (Cursor { space, key: key.into() }, Beginning::at(RangeId(1), Default::default()));
+            let by = has_version.then(|| (NODE, Some("v".into()))).into_iter().collect();
+            (Dispute { row, since }, Held { open_at: [(NODE, RangeId(1))].into(), by })
+        });
+        Versions { disputes: disputes.into(), ..Versions::default() }
+    }
+
+    /// Deletes the first so many rows, or keeps the node's versions.
+    fn is_drafted(versions: &Versions, count: usize, delete: bool) -> bool {
+        let members = vec![Member::new("n1".into(), Role::Node, PublicKey([1; 32]))];
+        let charter = Charter::new(vec![PublicKey([2; 32])], 1, members, Limits::default());
+        let ids = versions.disputes.keys().take(count).map(id).collect();
+        let args = Args { ids, range: None, keep: (!delete).then(|| "n1".into()), set: None, delete };
+        args.settlement(versions, &charter).is_ok()
+    }
+
+    #[test]
+    fn a_ranges_own_rows_are_deleted_only_once_every_version_is_lost() {
+        assert!(is_drafted(&disputed(Space::Data, true), 2, true));
+        for space in [Space::Once, Space::Past, Space::Locks] {
+            let unheard = [(ProcessId(1), "it is down".into())].into();
+            assert!(!is_drafted(&disputed(space, true), 2, true), "{space:?}");
+            assert!(!is_drafted(&Versions { unheard, ..disputed(space, false) }, 2, true), "{space:?}");
+            assert!(
+                is_drafted(&disputed(space, false), 2, true) && is_drafted(&disputed(space, true), 2, false)
+            );
+        }
+    }
+
+    #[test]
+    fn the_rows_of_a_ranges_transactions_are_settled_together() {
+        assert!(is_drafted(&disputed(Space::Data, true), 1, false));
+        assert!(!is_drafted(&disputed(Space::Locks, true), 1, false));
+    }
 }

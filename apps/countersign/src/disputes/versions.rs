@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use countersign_types::disk::Space;
 use countersign_types::dispute::{Disclosure, Dispute, Inquiry, Shown};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Hash, ProcessId, RangeId, Role};
@@ -108,7 +109,8 @@ pub fn run(Args { json, access }: Args) -> Result<()> {
         let range = held.range().expect("a copy has it open");
         say(format_args!("{}  range {range}, {}", id(dispute), describe(&dispute.row)));
         if held.by.is_empty() {
-            say("    no node that answers has a version; settle it with --set or --delete");
+            let ways = if dispute.row.space == Space::Data { "--set or --delete" } else { "--delete" };
+            say(format_args!("    no node that answers has a version; settle it with {ways}"));
         }
         for (node, value) in spelled(dispute, held) {
             say(format_args!("    {node}  {}", abridge(value.as_deref())));
