@@ -1,10 +1,9 @@
 """A rebuild runs a payment whose client was told BELOWFLOOR.
 
-Promise: docs/use/commands.md: an attempt that got BELOWFLOOR wrote nothing, and its ONCE id repeats that refusal. A
-rebuild's review warns only of lost writes, and of "writes that got no answer".
+Promise: docs/use/commands.md: an attempt that got BELOWFLOOR wrote nothing, and its ONCE id repeats that refusal.
 Trigger: the leader is cut off with a payment in its log. The two other voters take another payment first, and decline
 this one. They are then lost, and operators rebuild from the old leader.
-Expected: the payment stays declined, or the review says that refused writes may take effect.
+Expected: the payment stays declined.
 Happens: the survivor applies its whole log, so the declined payment is made.
 CONTROL=1: the old leader catches up before the loss.
 """
@@ -57,10 +56,10 @@ with Cluster(nodes=6, racks=6, ranges=1, routers=2, **SMALL) as c:
         must(waits(c, 30))
     c.stop(lost)
     restart_leader()
-    review = rebuild(c, lost)
+    rebuild(c, lost)
     must(waits(c, 40))
     balance, record = patiently(c, 10, "MGET", "{a}balance", "{a}p1")
     verdict(
-        not record or "refus" in review,
+        not record,
         f"the payment got {reply[:10]}; its record is now {record}, and the balance {balance}",
     )

@@ -193,8 +193,8 @@ impl Review {
         self.changes.push(format!("rebuild {} ranges, each from one surviving copy", rebuild.ranges.len()));
         self.assessment.warnings.push(
             "POSSIBLE DATA LOSS: in the spans below, acknowledged writes that had not reached the survivor are \
-             lost, and writes that got no answer may take effect. That may tear transactions across tags, whose other \
-             keys stay changed"
+             lost, and writes that got no answer, or that the lost copies declined without it, may take effect. \
+             That may tear transactions across tags, whose other keys stay changed"
                 .into(),
         );
         self.rebuilt.extend(rebuild.ranges.iter().map(|&(range, survivor)| Rebuilt {

@@ -1,11 +1,11 @@
 //! Lost writes and wrong answers.
 
 use countersign_router::Failure;
-use countersign_types::ProcessId;
-use countersign_types::command::{Op, Reply, Value};
+use countersign_types::command::{Command, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{RunPage, Space, Store};
+use countersign_types::{ProcessId, Role};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
 use crate::rebuilds::rebuild;
 
 fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
@@ -86,4 +86,31 @@ fn known_issue_a_rebuild_from_the_last_copy_loses_no_write() {
     lose_a_write_from(&mut cluster, &[]);
     rebuild(&mut cluster, &lost, survivor);
     assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+#[should_panic(expected = "a declined payment was made")]
+fn known_issue_a_rebuild_from_a_deposed_leader_makes_no_declined_payment() {
+    let mut cluster = Cluster::new(5, 1);
+    let [leader, others @ ..] = cluster.voters();
+    let pay = |amount: i64| {
+        Command::One(
+            Write::Adjust { key: bytes("k"), delta: -amount, floor: Some(0), records: Vec::new() }.into(),
+        )
+    };
+    cluster.set("k", "100");
+    assert!(cluster.copy(leader, FIRST).unwrap().leads);
+    cluster.lose(move |sent| sent.from.id == leader);
+    cluster.submit_command(0, pay(80));
+    cluster.run(100);
+    cluster.paused.extend([leader, cluster.with_role(Role::Router)[0]]);
+    assert_eq!(cluster.ask(1, pay(50)), Ok(Reply::One(Value::Integer(50))));
+    cluster.paused = [leader].into();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Fault(Fault::BelowFloor { balance: 50 }))));
+    others.into_iter().for_each(|node| cluster.crash(node));
+    cluster.run(100);
+    cluster.paused.clear();
+    rebuild(&mut cluster, &others, leader);
+    cluster.settle();
+    assert_ne!(read(&mut cluster, "k"), found("20"), "a declined payment was made");
 }
