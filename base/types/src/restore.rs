@@ -52,7 +52,7 @@ pub enum Stage {
 pub struct Followed {
     /// Names the one process that may take them on.
     pub run: u64,
-    /// In the first range: a later manifest than `manifest`, of whose values any range may hold some. Otherwise 0.
+    /// Earlier releases noted here, in the first range, a later manifest of whose values any range may hold some. Otherwise 0.
     pub begun: u64,
     /// They hold the feed up to so many records of the archive's manifest with this number.
     pub manifest: u64,

@@ -279,7 +279,7 @@ pub enum Refusal {
     #[error("a node's disk is nearly full, so no snapshot was made")]
     DiskFull,
     #[error(
-        "a restore is unfinished, so no snapshot was made; wait for it, resume it, or run `countersign restore --give-up`"
+        "a restore is unfinished, so no snapshot was made; wait for it, resume it, or run `countersign restore --give-up`. A standby must be promoted first"
     )]
     Restoring,
 }

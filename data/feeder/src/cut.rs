@@ -15,6 +15,9 @@ pub struct Cut {
     pub closed_ms: Millis,
     /// And every write within it was sent before this.
     pub fixed_ms: Millis,
+    /// Every write that was acknowledged before the archive had this earlier beat lies within the cut. Its manifest stores it.
+    #[serde(skip)]
+    pub closed_after: Beat,
     /// The last stamp within the cut, for the homes from each key on. The first key is the empty one.
     pub(crate) frontier: Vec<(Bytes, Stamp)>,
     /// A majority of the range with the fewest voters. Ranges take a while to follow a change of the charter's `copies`.

@@ -32,6 +32,9 @@ pub struct Pacer {
     closing: Option<Closing>,
     /// The last cut in the archive, and the last beat that has added nothing to it.
     archived: Option<(Arc<Cut>, Beat)>,
+    /// The archive's last beat, now and when the closing began.
+    stored: Beat,
+    closed_after: Beat,
     /// The latest pulse, and whether nodes may drop more than they were told with it.
     pulse: Option<Pulse>,
     has_more_archived: bool,
@@ -51,6 +54,8 @@ impl Pacer {
             has_cut: false,
             is_outrun: false,
             archived: last.clone().map(|it| (it.clone(), it.beat)),
+            stored: last.as_ref().map_or(0, |it| it.beat),
+            closed_after: 0,
             newest: last,
             closing: None,
             pulse: None,
@@ -68,6 +73,7 @@ impl Pacer {
     }
 
     pub fn note_archived(&mut self, cut: &Arc<Cut>) {
+        self.stored = cut.beat;
         let beat = self.archived.as_ref().map_or(cut.beat, |(_, beat)| cut.beat.max(*beat));
         // An idle cut may not be stored, so a feeder must still be able to go on from the older one.
         let older = self.archived.take().map(|(older, _)| older).filter(|it| cut.is_idle_since(it));
@@ -115,6 +121,8 @@ impl Pacer {
         }
         if std::mem::take(&mut self.is_outrun) {
             cut.closed_ms = self.newest.as_ref().map_or(0, |it| it.closed_ms);
+        } else {
+            cut.closed_after = self.closed_after;
         }
         self.has_cut = true;
         Some(cut.into())
@@ -135,7 +143,7 @@ impl Pacer {
             && has_room
             && (now.steady_ms >= self.next_at_ms || self.is_full(now.steady_ms))
         {
-            self.begun_ms = [self.begun_ms[1], now.steady_ms];
+            (self.begun_ms, self.closed_after) = ([self.begun_ms[1], now.steady_ms], self.stored);
             (self.highest, self.next_at_ms) = (self.highest + 1, now.steady_ms + self.beat_ms);
             let begun = Begun { beat: self.highest, charter: router.charter().number, feeder: self.run };
             let pulse = self.pulse.insert(router.log().identity().sign(begun)).clone();

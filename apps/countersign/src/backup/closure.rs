@@ -66,7 +66,7 @@ pub struct Closure<'a> {
 }
 
 /// Says which restore this is, and what an operator can do about it.
-pub fn describe(restore: &Restore) -> String {
+fn describe(restore: &Restore) -> String {
     format!(
         "a restore of the keys {} with the digest {} is unfinished; if it is no longer running, repeat \
          its command with --resume, or run `countersign restore --give-up`",
@@ -95,6 +95,16 @@ impl<'a> Closure<'a> {
         found.sort_by_key(|closed| closed.restore.id);
         found.dedup_by_key(|closed| closed.restore.id);
         Ok(found.into_iter().map(|closed| Self::new(cluster, closed.restore)).collect())
+    }
+
+    pub async fn describe(&self) -> Result<String> {
+        let standby = "this cluster is a standby, whose keys stay closed until `countersign standby promote`";
+        Ok(if self.follows().await? { standby.into() } else { describe(&self.restore) })
+    }
+
+    /// Whether any of its keys follow the feed.
+    pub async fn follows(&self) -> Result<bool> {
+        Ok(self.selection.is_everything() && !self.joined(&self.look().await?, &[FOLLOWING]).is_empty())
     }
 
     /// Closes the head, which keeps a second restore of the same keys out.

@@ -6,14 +6,29 @@ use super::closure::{Closure, Ending, Overtaken, spell};
 use super::cluster::Cluster;
 use super::selection::Selection;
 use crate::output::{SpanText, say, say_json};
+use crate::setup::slips::{Allowed, Slip};
 
-pub async fn run(cluster: &Cluster, selection: &Selection, json: bool) -> Result<()> {
-    let (found, mut results) = (Closure::find(cluster, &selection.closed()).await?, Vec::new());
+pub async fn run(cluster: &Cluster, selection: &Selection, allowed: &Allowed, json: bool) -> Result<()> {
+    let (mut found, mut results) = (Closure::find(cluster, &selection.closed()).await?, Vec::new());
+    found.retain(|it| it.selection.target().overlaps(&selection.target()));
     ensure!(
         !found.is_empty(),
         "no restore of the keys {} is unfinished",
         SpanText::from(&selection.target())
     );
+    for closure in &found {
+        let (asked, keys) = (selection.target(), closure.selection.target());
+        ensure!(
+            asked.covers(&keys),
+            "no restore of just the keys {} is unfinished, so nothing was given up: {}",
+            SpanText::from(&asked),
+            closure.describe().await?
+        );
+        if closure.follows().await? {
+            let reason = "this cluster is a standby, and that would erase its keys and open them to clients";
+            allowed.check(&[Slip::new("standby", reason)])?;
+        }
+    }
     let mut overtaken = Vec::new();
     for closure in found {
         let keys = SpanText::from(&closure.selection.target());

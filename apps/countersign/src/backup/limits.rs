@@ -71,8 +71,6 @@ pub const SPANS_NAMED: usize = 8;
 
 /// A replay folds about this much of the feed at a time, in up to ten times as much memory. A restore that is resumed needs the same value.
 pub const STRETCH_BYTES: u64 = 64 << 20;
-/// A backup's marks are sought from this long before it began, since its machine's date may be ahead of the feeder's.
-pub const CLOCKS_DIFFER_MS: u64 = 3_600_000;
 /// A restore waits for a fresh backup's marks until the backup is this old. A sound feed needs about a tenth of that.
 pub const MARKS_ARCHIVED_WITHIN_MS: u64 = 20_000;
 /// Most of a replay's steps are small, so it works on this many times as many ranges as a load does.

@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "PLACE", required_unless_present = "give_up")]
     from: Option<String>,
     /// Erase what unfinished restores have written, and open their keys to clients again. With --prefix, --start, --end
-    /// or --under, only the restores of those keys
+    /// or --under, only the restores that lie within those keys
     #[arg(long, conflicts_with_all = ["resume", "share"])]
     give_up: bool,
     #[command(flatten)]
@@ -70,7 +70,8 @@ async fn restore(args: Args) -> Result<()> {
         args;
     let selection = selection.parse()?;
     let Some(from) = from.filter(|_| !give_up) else {
-        return give_up::run(&access.connect(&[Role::Router]).await?, &selection, common.json).await;
+        return give_up::run(&access.connect(&[Role::Router]).await?, &selection, &allowed, common.json)
+            .await;
     };
     ensure!(
         origin.is_given(),
@@ -111,7 +112,7 @@ async fn restore(args: Args) -> Result<()> {
     let mut written = format!("{keys} keys and {ids} ONCE ids, {}", ByteSize(bytes));
     let mut figures = serde_json::json!({ "keys": keys, "ids": ids, "bytes": bytes, "ranges": own.len() });
     if let Some(last) = job.sequel.as_ref().map(Sequel::last) {
-        written += &format!(", and then the feed's changes until {}", moment::describe(last));
+        written += &format!(", and then the feed's changes until {}", moment::describe_end(last));
         figures["until"] = last.figures();
         written += if job.is_for_standby() { ", as a standby" } else { "" };
     }
@@ -194,11 +195,11 @@ impl Job {
             self.sharing.begins() || (it.restore.backup, &it.selection) != (self.digest(), &self.selection)
         };
         match found.iter().find(is_other) {
-            Some(other) if self.sharing.begins() => bail!(closure::describe(&other.restore)),
+            Some(other) if self.sharing.begins() => bail!(other.describe().await?),
             Some(other) => {
                 bail!(
                     "that is of another backup, or of other keys or another time: {}",
-                    closure::describe(&other.restore)
+                    other.describe().await?
                 )
             }
             None => Ok(found.pop()),

@@ -6,6 +6,7 @@
 //! The beats are replayed in *stretches*, each of which is folded in memory. The archive alone decides where they end, so every
 //! run of one restore has the same ones. Otherwise a late step of one run could write an older value over another's.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -93,13 +94,19 @@ impl SequelArgs {
         if until == Moment::End {
             await_backup(&archive, backup).await?;
         }
-        let [last, proof] = archive.at(until).await?;
+        let (oldest, newest) = archive.ends().await?;
+        ensure!(newest.cluster == backup.cluster, "{place} and the backup are of different clusters");
+        let snapshot = backup.terms.as_ref().context("the backup is older than any feed")?.snapshot;
+        let first = first_mark(&archive, snapshot, oldest..=newest.number).await?.with_context(|| {
+            let (taken, end) = (date(backup.started_ms), describe(&newest));
+            format!("{place} does not cover the backup of {taken}: it begins after that, or ends before it, at {end}")
+        })?;
+        let [last, proof] = archive.at(until, first).await?;
         archive
             .check_signer(&proof, &signers)
             .context("give the first feeder's public key as --feed-signed-by")?;
-        ensure!(last.cluster == backup.cluster, "{place} and the backup are of different clusters");
-        let snapshot = backup.terms.as_ref().context("the backup is older than any feed")?.snapshot;
-        let mut sequel = Sequel::new(archive, snapshot, backup.started_ms, &last, STRETCH_BYTES).await?;
+        ensure!(last.cluster == backup.cluster, "{place} was altered while it was read");
+        let mut sequel = Sequel::new(archive, snapshot, first, (&last, until), STRETCH_BYTES).await?;
         if let Some(stretch) = sequel.stretches.last_mut().filter(|_| self.standby) {
             stretch.to = Stage::Following(followed(0, &last, last.records()));
         }
@@ -110,27 +117,61 @@ impl SequelArgs {
 /// The archive lags by a second or two, so it may not yet have the marks of a backup that has just been taken.
 async fn await_backup(archive: &Archive, backup: &Manifest) -> Result<()> {
     while countersign_net::now().unix_ms.abs_diff(backup.finished_ms) < MARKS_ARCHIVED_WITHIN_MS
-        && archive.ends().await?[1].closed_ms <= backup.finished_ms
+        && archive.ends().await?.1.closed_ms <= backup.finished_ms
     {
         tokio::time::sleep(REST).await;
     }
     Ok(())
 }
 
+/// The first of these manifests that has a mark of the snapshot. It goes back from the last until the marks cover all keys.
+pub async fn first_mark(
+    archive: &Archive,
+    snapshot: SnapshotId,
+    numbers: RangeInclusive<u64>,
+) -> Result<Option<u64>> {
+    let (mut manifests, mut marks, mut first) =
+        (pin!(archive.scan(numbers.rev())), BySpan::default(), Ok(None));
+    while !covers_all(&marks)
+        && let Some(manifest) = manifests.try_next().await?
+    {
+        match manifest {
+            Ok(manifest) if manifest.has_marks_of(snapshot) => {
+                let mut records = archive.records(&manifest, &[]);
+                while let Some(record) = records.next().await? {
+                    if let [Change::Snapshot { id, span }] = &record.changes[..]
+                        && *id == snapshot
+                    {
+                        marks.set(span, true);
+                    }
+                }
+                first = Ok(Some(manifest.number));
+            }
+            Ok(_) => {}
+            // It matters here only if a mark is missing.
+            Err(damage) => first = Err(damage),
+        }
+    }
+    first
+}
+
+fn covers_all(marks: &BySpan<bool>) -> bool {
+    marks.parts(&Span::default()).all(|(_, is_passed)| is_passed)
+}
+
 /// From the first manifest that has a mark of the snapshot, through `last`.
 async fn stretches(
     archive: &Archive,
     snapshot: SnapshotId,
-    started_ms: u64,
-    last: &Stored,
+    first: u64,
+    (last, until): (&Stored, Moment),
     max_bytes: u64,
 ) -> Result<Vec<Stretch>> {
-    let [oldest, _] = archive.ends().await?;
-    let early =
-        archive.seek(oldest.number..=last.number, |it| it.fixed_ms + CLOCKS_DIFFER_MS >= started_ms).await?;
-    let (mut manifests, mut stretches) = (pin!(archive.walk(early, last)), Vec::<Stretch>::new());
+    let (mut manifests, mut stretches) = (pin!(archive.walk(first, last)), Vec::<Stretch>::new());
     while let Some(last) = manifests.try_next().await? {
-        let has_marks = last.shares.iter().any(|share| share.snapshots.contains(&snapshot));
+        // The search believed whatever the store gave. Only these are known to be the feeder's.
+        ensure!(!until.is_passed_by(&last), "{} was altered while it was read", archive.vault);
+        let has_marks = last.has_marks_of(snapshot);
         if stretches.is_empty() && !has_marks {
             continue;
         } else if let Some(gap) = last.gap() {
@@ -247,16 +288,15 @@ impl Sequel {
     pub async fn new(
         archive: Archive,
         snapshot: SnapshotId,
-        started_ms: u64,
-        last: &Stored,
+        first: u64,
+        end @ (last, _): (&Stored, Moment),
         max_bytes: u64,
     ) -> Result<Self> {
-        let stretches = stretches(&archive, snapshot, started_ms, last, max_bytes).await?;
+        let stretches = stretches(&archive, snapshot, first, end, max_bytes).await?;
         ensure!(
             !stretches.is_empty(),
-            "{} does not cover the time from the backup of {} to {}: that is before the backup, or the archive begins after it",
+            "{} does not cover the time from the backup to {}: that is before the backup, or the archive begins after it",
             archive.vault,
-            date(started_ms),
             describe(last)
         );
         Ok(Self { archive, snapshot, stretches })
@@ -280,8 +320,7 @@ impl Sequel {
     ) -> Result<()> {
         stretch.read(&self.archive, Some(self.snapshot), reading, take).await?;
         ensure!(
-            stretch.to.is_among([LOADED])
-                || reading.marks.parts(&Span::default()).all(|(_, is_passed)| is_passed),
+            stretch.to.is_among([LOADED]) || covers_all(&reading.marks),
             "{} does not cover the time from the backup to {}: the backup was only beginning then, or the archive begins after it",
             self.archive.vault,
             describe(self.last())

@@ -6,12 +6,13 @@
 //! names its *run*. A run first takes every range over from lower runs, whose steps then fail. A promotion reads where the archive
 //! ends only after that, so its end covers whatever an earlier run had begun.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_types::restore::{Followed, Stage};
-use countersign_types::{PublicKey, Role, Span};
+use countersign_types::{Hash, PublicKey, Role, Span};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Common;
@@ -24,7 +25,7 @@ use super::sequel::{Reading, Stretch};
 use super::vault::Vault;
 use crate::feed::archive::{Archive, Stored};
 use crate::feed::limits::LOOK_AT_END_EVERY;
-use crate::feed::moment::{Moment, describe};
+use crate::feed::moment::{Moment, describe, describe_end};
 use crate::output::{exact_date, note, plain, say, say_json};
 use crate::setup::slips::{Allowed, Slip};
 
@@ -37,7 +38,7 @@ pub enum Command {
     Follow(Args),
     /// Replay the rest of the archive, and open the keys to clients. First make sure that the old cluster serves none
     Promote {
-        /// For a planned switch: wait until the archive has every write that was acknowledged before this time
+        /// For a planned switch: wait until the feeders show that the archive has every write that was acknowledged before this time
         #[arg(long, value_name = "TIME")]
         after: Option<Moment>,
         #[command(flatten)]
@@ -73,9 +74,42 @@ struct Astray;
 
 /// The stage of keys that hold the feed up to so many of this manifest's records.
 pub fn followed(run: u64, manifest: &Stored, records: u64) -> Followed {
-    let hash = u64::from_le_bytes(std::array::from_fn(|index| manifest.hash.0[index]));
+    let hash = start_of(manifest.hash);
     let time_ms = if records < manifest.records() { manifest.opened_ms } else { manifest.closed_ms };
     Followed { run, begun: 0, manifest: manifest.number, records, hash, time_ms }
+}
+
+fn start_of(hash: Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+}
+
+/// The manifest from which keys at these stages go on. It refuses an archive that lacks any beat that some of them have.
+pub async fn start_for(
+    archive: &Archive,
+    stages: impl Iterator<Item = Followed> + Clone,
+    signers: &[PublicKey],
+) -> Result<Arc<Stored>> {
+    let oldest = stages.clone().min_by_key(Followed::position).context(Astray)?;
+    let start = match archive.manifest(oldest.manifest).await? {
+        Some(own) => Some(own).filter(|it| start_of(it.hash) == oldest.hash),
+        // The next one tells enough of one that has been pruned.
+        None => archive.manifest(oldest.manifest + 1).await?.filter(|next| {
+            (start_of(next.previous), next.after.place) == (oldest.hash, oldest.records + 1)
+                && next.gap().is_none()
+                && signers.contains(&next.signer)
+        }),
+    };
+    let (vault, time) = (&archive.vault, exact_date(oldest.time_ms));
+    let start = start
+        .with_context(|| format!("{vault} is not this standby's archive, or has been pruned past {time}"))?;
+    // Feeders that go on from a copy of the archive give its next numbers to other beats.
+    let mut later = BTreeSet::from_iter(stages.map(|it| (it.manifest, it.hash)));
+    later.remove(&(oldest.manifest, oldest.hash));
+    for (number, hash) in later {
+        let is_held = archive.manifest(number).await?.is_some_and(|it| start_of(it.hash) == hash);
+        ensure!(is_held, "{vault} has lost beats that some keys have");
+    }
+    Ok(start)
 }
 
 impl Command {
@@ -143,11 +177,12 @@ impl Standby<'_> {
 
     /// Takes every range to the archive's end, and then settles at the head that they go no further.
     async fn decide(&mut self, after: Option<Moment>, allowed: &Allowed) -> Result<Arc<Stored>> {
-        if let Some(after) = after {
-            self.wait_for(after).await?;
-        }
+        let awaited = match after {
+            Some(after) => Some(self.wait_for(after).await?),
+            None => None,
+        };
         let mut reached = self.take_over(PROMOTING).await?;
-        let [_, end] = self.archive.ends().await?;
+        let (_, end) = self.archive.ends().await?;
         while reached.number < end.number {
             let next = match self.whole_next(&reached).await {
                 Ok(next) => next,
@@ -168,6 +203,15 @@ impl Standby<'_> {
             }
             reached = self.replay(next).await?;
         }
+        if let Some(awaited) = awaited {
+            let chain: Vec<_> =
+                self.archive.walk(awaited.number, &reached).map_ok(|it| it.hash).try_collect().await?;
+            ensure!(
+                chain.first() == Some(&awaited.hash),
+                "{} was altered while it was read",
+                self.archive.vault
+            );
+        }
         let stage = self.sweep(&reached).await?;
         ensure!(
             self.ranges.iter().all(|(_, own)| *own == stage),
@@ -183,36 +227,27 @@ impl Standby<'_> {
         let is_decided = self.closure.stage().await? == Some(Stage::Finishing);
         let last = if is_decided { None } else { Some(self.decide(after, allowed).await?) };
         self.closure.finish().await?;
+        ensure!(
+            !is_decided || after.is_none(),
+            "the cluster is promoted, but an earlier run had decided where, so --after holds only if that run had it too"
+        );
         match (self.args.common.json, &last) {
             (true, _) => {
                 say_json(&serde_json::json!({ "promoted": true, "until": last.map(|it| it.figures()) }))
             }
-            (false, Some(last)) => say(format_args!(
-                "promoted at {}, with every write that was acknowledged before {}",
-                describe(last),
-                exact_date(last.closed_ms)
-            )),
+            (false, Some(last)) => say(format_args!("promoted at {}", describe_end(last))),
             (false, None) => say("promoted, where the earlier run had decided"),
         }
         Ok(())
     }
 
     /// The follower goes on meanwhile.
-    async fn wait_for(&self, after: Moment) -> Result<()> {
+    async fn wait_for(&self, after: Moment) -> Result<Arc<Stored>> {
         let Moment::Time(after_ms) = after else { bail!("--after takes a time") };
-        let started = Instant::now();
-        loop {
-            let [_, end] = self.archive.ends().await?;
-            if end.closed_ms > after_ms {
-                return Ok(());
-            }
-            ensure!(
-                started.elapsed() < PATIENCE,
-                "nothing was promoted, since the archive still ends at {}",
-                describe(&end)
-            );
-            tokio::time::sleep(REST).await;
-        }
+        let early = Duration::from_millis(after_ms.saturating_sub(countersign_net::now().unix_ms));
+        ensure!(early < PATIENCE, "nothing was promoted, since {} is still to come", exact_date(after_ms));
+        tokio::time::sleep(early).await;
+        self.archive.await_present(after_ms).await.context("nothing was promoted")
     }
 
     /// Gives every range this run, which is no lower than `least`. Returns a manifest all of whose records they all have.
@@ -234,21 +269,9 @@ impl Standby<'_> {
             .get_or_insert((highest.max(least) | u64::from(u32::MAX)).saturating_add(1 + u64::from(random)));
         ensure!(highest <= run && (highest < PROMOTING || least == PROMOTING), Displaced);
 
-        let oldest = stages().min_by_key(Followed::position).context(Astray)?;
-        let manifest = self
-            .archive
-            .manifest(oldest.manifest)
-            .await?
-            .filter(|it| followed(oldest.run, it, oldest.records) == Followed { begun: 0, ..oldest });
-        let manifest = manifest.with_context(|| {
-            format!(
-                "{} is not this standby's archive, or has been pruned past {}",
-                self.archive.vault,
-                exact_date(oldest.time_ms)
-            )
-        })?;
+        let manifest = start_for(&self.archive, stages(), &self.args.feed_signed_by).await?;
         // A slip in the options must not stop the run that is at work.
-        let [_, end] = self.archive.ends().await?;
+        let (_, end) = self.archive.ends().await?;
         self.archive.check_signer(&end, &self.args.feed_signed_by)?;
         self.archive.check_identities(&end)?;
         self.step(&Fold::default(), |_, stage| (stage.run != run).then_some(Followed { run, ..stage }))
@@ -288,10 +311,10 @@ impl Standby<'_> {
             stretch.read(&self.archive, None, &mut reading, |change| fold.apply(change.clone())).await?;
             // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the
             // manifest would open parts of its transactions.
-            let begun = manifest.number;
+            let begun = followed(self.run.unwrap_or(0), &manifest, 0);
             self.step(&Fold::default(), |span, stage| {
-                let is_due = span.start.is_empty() && stage.manifest.max(stage.begun) < begun;
-                (is_due && manifest.records() > 0).then_some(Followed { begun, ..stage })
+                (span.start.is_empty() && stage.position() < begun.position() && manifest.records() > 0)
+                    .then_some(begun)
             })
             .await?;
             let to = followed(self.run.unwrap_or(0), &manifest, stretch.through);
@@ -319,8 +342,7 @@ impl Standby<'_> {
     ) -> Result<()> {
         let step = async |(span, from): (Span, Followed)| {
             let Some(to) = target(&span, from) else { return Ok(vec![(span, from)]) };
-            let begun = from.begun.max(to.begun);
-            let to = Followed { begun: if begun > to.manifest { begun } else { 0 }, ..to };
+            let to = Followed { begun: if from.begun > to.manifest { from.begun } else { 0 }, ..to };
             let done = self
                 .closure
                 .replay_span(span, [from, to].map(Stage::Following), fold)

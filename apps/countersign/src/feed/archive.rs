@@ -78,9 +78,12 @@ impl Archive {
         &self,
         name: &str,
     ) -> Result<Option<(Opened<T>, Hash)>> {
+        self.read_with(name, |bytes| self.trusted.open(bytes)).await
+    }
+
+    async fn read_with<T>(&self, name: &str, open: impl Fn(&[u8]) -> Result<T>) -> Result<Option<(T, Hash)>> {
         let Some(bytes) = self.vault.read(name, MAX_SIGNED_BYTES).await? else { return Ok(None) };
-        let opened =
-            self.trusted.open(&bytes).with_context(|| format!("cannot use {name} of {}", self.vault))?;
+        let opened = open(&bytes).with_context(|| format!("cannot use {name} of {}", self.vault))?;
         Ok(Some((opened, manifest::hash(&bytes))))
     }
 
@@ -89,7 +92,8 @@ impl Archive {
             return Ok(Some(cached));
         }
         let name = name(MANIFESTS, number);
-        let Some((opened, hash)) = self.read(&name).await? else { return Ok(None) };
+        let open = |bytes: &[u8]| Manifest::open(bytes, &self.trusted);
+        let Some((opened, hash)) = self.read_with(&name, open).await? else { return Ok(None) };
         let stored = Stored::new(opened, hash);
         ensure!(stored.number == number, "{name} of {} is damaged: it belongs elsewhere", self.vault);
         self.manifests.iter().for_each(|cache| cache.insert(number, stored.clone()));
@@ -110,6 +114,11 @@ impl Archive {
 
     /// `None` if the archive has no manifest.
     pub async fn end(&self, end: End) -> Result<Option<Arc<Stored>>> {
+        let Some(number) = self.number_at(end).await? else { return Ok(None) };
+        self.require(number).await.map(Some)
+    }
+
+    async fn number_at(&self, end: End) -> Result<Option<u64>> {
         let (mut folders, mut found) = (vec![(MANIFESTS.to_owned(), 0, 1)], None);
         // A crash can leave a folder empty, so it may have to try the next.
         while found.is_none()
@@ -127,14 +136,26 @@ impl Archive {
                 _ => folders.extend(children),
             }
         }
-        let Some(number) = found else { return Ok(None) };
-        self.require(number).await.map(Some)
+        Ok(found)
     }
 
-    pub async fn ends(&self) -> Result<[Arc<Stored>; 2]> {
-        let (oldest, newest) = futures_util::try_join!(self.end(End::Oldest), self.end(End::Newest))?;
+    /// The number of the oldest manifest, which may be damaged or on its way out, and the newest one.
+    pub async fn ends(&self) -> Result<(u64, Arc<Stored>)> {
+        let (oldest, newest) = futures_util::try_join!(self.number_at(End::Oldest), self.end(End::Newest))?;
         let none = || format!("{} holds no feed; name the place that the feeders have as --to", self.vault);
-        oldest.zip(newest).map(Into::into).with_context(none)
+        oldest.zip(newest).with_context(none)
+    }
+
+    /// Each of these manifests, or the damage that it has. It fails only if the store does.
+    pub fn scan(
+        &self,
+        numbers: impl Iterator<Item = u64>,
+    ) -> impl Stream<Item = Result<Result<Arc<Stored>>>> {
+        let manifests = stream::iter(numbers).map(|number| self.require(number));
+        manifests.buffered(MANIFESTS_AT_ONCE).map(|read| match read {
+            Err(error) if error.is::<object_store::Error>() => Err(error),
+            read => Ok(read),
+        })
     }
 
     /// The manifest after this one, if there is one yet.
@@ -154,7 +175,8 @@ impl Archive {
         Ok(())
     }
 
-    /// The first of the numbers whose manifest `is_reached`, or the one after them all. All later ones must be so too.
+    /// The first of the numbers whose manifest `is_reached`, or the one after them all. All later ones must be so too,
+    /// so it cannot go by dates.
     /// One that is missing counts as not reached, as those do that have been pruned.
     pub async fn seek(
         &self,

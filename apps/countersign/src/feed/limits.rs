@@ -66,5 +66,11 @@ pub const INPUT_BYTES: usize = 16 << 10;
 
 // Restores.
 
-/// A restore ends with a beat, and so lacks the last second or so before the time that is asked for. It refuses to lack more than this.
-pub const MAX_EARLY_MS: Millis = 10_000;
+/// A restore ends with a beat, and so lacks the writes of the next: a second's, and as many again while that is being fixed.
+/// It refuses to lack more.
+pub const MAX_EARLY_MS: Millis = 2 * BEAT_MS;
+/// A planned switch gives up if a manifest is this late. It waits less if the dates suggest that the feeders were stopped on purpose.
+pub const MANIFEST_WITHIN: Duration = Duration::from_secs(120);
+pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(20);
+/// A message offers no more beats than this to choose from.
+pub const BEATS_NAMED: usize = 8;

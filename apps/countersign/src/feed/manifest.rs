@@ -1,10 +1,16 @@
 //! What the archive says of one beat. It holds the hash of each piece and of the manifest before, so its signature
 //! stands for all that came earlier.
 
+use anyhow::Result;
 use countersign_resp::feed::EntryId;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Bytes, Hash, Millis, Signable};
 use serde::{Deserialize, Serialize};
+
+use super::signed::{Opened, Signer, Trusted};
+
+/// The heading of an [`Extended`] manifest.
+const EXTENDED: &[u8] = b"countersign feed 2\n";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -21,6 +27,10 @@ pub struct Manifest {
     pub closed_ms: Millis,
     /// No write that was sent after this is.
     pub fixed_ms: Millis,
+    /// Every write that was acknowledged before the archive had this earlier beat is in this manifest or an earlier one.
+    /// That holds whatever any clock says. It is stored as [`Extended`], and is 0 in the manifests of earlier releases.
+    #[serde(skip)]
+    pub closed_after: u64,
     /// Names the order from which feeders go on, while this is the newest manifest.
     pub order: Hash,
     /// The public keys to which the pieces are encrypted.
@@ -53,7 +63,28 @@ impl Signable for Manifest {
     const PURPOSE: &'static str = "feed-manifest";
 }
 
+/// A manifest, and then its `closed_after`.
+#[derive(Serialize, Deserialize)]
+struct Extended<M>(M, u64);
+
+impl<M: Serialize> Signable for Extended<M> {
+    const PURPOSE: &'static str = "feed-manifest-2";
+}
+
 impl Manifest {
+    pub fn signed(&self, signer: &Signer) -> Vec<u8> {
+        signer.sign_under(EXTENDED, &Extended(self, self.closed_after))
+    }
+
+    pub fn open(bytes: &[u8], trusted: &Trusted) -> Result<Opened<Self>> {
+        if !bytes.starts_with(EXTENDED) {
+            return trusted.open(bytes);
+        }
+        let Opened { value: Extended(manifest, closed_after), cluster, signer } =
+            trusted.open_under(EXTENDED, bytes)?;
+        Ok(Opened { value: Self { closed_after, ..manifest }, cluster, signer })
+    }
+
     pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
         self.shares.iter().flat_map(|share| &share.pieces)
     }
@@ -75,6 +106,15 @@ impl Manifest {
     /// As the commands that end with it print it.
     pub fn figures(&self) -> serde_json::Value {
         serde_json::json!({ "beat": self.beat, "time_ms": self.fixed_ms, "closed_ms": self.closed_ms })
+    }
+
+    pub fn has_marks_of(&self, snapshot: SnapshotId) -> bool {
+        self.shares.iter().any(|share| share.snapshots.contains(&snapshot))
+    }
+
+    /// The later of its dates. They are out of order if the feeder's was set back between them.
+    pub fn latest_ms(&self) -> Millis {
+        self.fixed_ms.max(self.closed_ms)
     }
 
     pub fn is_idle(&self) -> bool {

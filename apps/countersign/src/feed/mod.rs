@@ -5,7 +5,7 @@
 //! | What an archive is | `archive`, `manifest`, `pieces`, `signed` |
 //! | Writing it | `writer`, `term`, `work` |
 //! | `XREAD` and `XRANGE` | `server`, `streams` |
-//! | The commands | `verify`, `prune`, `moment` |
+//! | The commands | `verify`, `prune`, `moment`, `dates` |
 //!
 //! | Object in an archive's place | Holds |
 //! |---|---|
@@ -15,6 +15,9 @@
 //! | `work/NUMBER/` | The beat that is being written, and the one from which feeders go on after a restart |
 
 pub(crate) mod archive;
+#[cfg(test)]
+mod date_tests;
+mod dates;
 pub(crate) mod limits;
 pub(crate) mod manifest;
 pub(crate) mod moment;

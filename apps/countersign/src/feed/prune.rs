@@ -1,9 +1,10 @@
 //! `countersign feed prune`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use super::archive::{self, Archive, MANIFESTS, PIECES};
+use super::dates::Located;
 use super::moment::{Moment, describe};
 use super::work::WORK;
 use crate::backup::vault::{S3, Vault};
@@ -29,7 +30,7 @@ pub struct Args {
 pub async fn run(Args { place, before, json, s3 }: Args) -> Result<()> {
     let archive = Archive::new(Vault::open(&place, &s3)?, Default::default());
     let deleted = prune(&archive, before).await?;
-    let [oldest, _] = archive.ends().await?;
+    let oldest = archive.require(archive.ends().await?.0).await?;
     match json {
         true => say_json(
             &json!({ "deleted": deleted, "from": { "beat": oldest.beat, "time_ms": oldest.fixed_ms } }),
@@ -43,20 +44,15 @@ pub async fn run(Args { place, before, json, s3 }: Args) -> Result<()> {
 
 /// Returns how many manifests it deleted. If it is interrupted, the oldest that are left may lack their pieces until it is run again.
 pub async fn prune(archive: &Archive, before: Moment) -> Result<u64> {
-    let (vault, [oldest, newest]) = (&archive.vault, archive.ends().await?);
+    let (vault, (oldest, newest)) = (&archive.vault, archive.ends().await?);
+    let dates = archive.dates(oldest..=newest.number, |it| it.has_just_passed(before)).await?;
+    let kept = Located::new(before, &dates)
+        .last()
+        .context("nothing was deleted")?
+        .map_or(oldest, |last| last.number + 1);
     // Feeders go on from the newest manifest, and a slip in the year must not cost all the others.
-    ensure!(
-        before.is_passed_by(&newest),
-        "that would delete all of {vault}, which ends at {}",
-        describe(&newest)
-    );
-    let mut kept = archive.seek(oldest.number..=newest.number, |it| before.is_passed_by(it)).await?;
-    // The search takes a manifest that is missing for an old one.
-    while kept > oldest.number && archive.manifest(kept - 1).await?.is_none_or(|it| before.is_passed_by(&it))
-    {
-        kept -= 1;
-    }
-    for number in (oldest.number / PER_FOLDER..=kept / PER_FOLDER).map(|folder| folder * PER_FOLDER) {
+    ensure!(kept <= newest.number, "that would delete all of {vault}, which ends at {}", describe(&newest));
+    for number in (oldest / PER_FOLDER..=kept / PER_FOLDER).map(|folder| folder * PER_FOLDER) {
         for kind in [PIECES, MANIFESTS] {
             let (first, bound) = (archive::name(kind, number), archive::name(kind, kept));
             let folder = first.rsplit_once('/').map_or(kind, |(folder, _)| folder);
@@ -72,5 +68,5 @@ pub async fn prune(archive: &Archive, before: Moment) -> Result<u64> {
     {
         archive.clear_work(number).await?;
     }
-    Ok(kept - oldest.number)
+    Ok(kept - oldest)
 }

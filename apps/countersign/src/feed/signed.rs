@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use countersign_types::{ClusterId, PublicKey, SecretKey, Signable, Signature, codec};
 use serde::de::DeserializeOwned;
 
-/// The number is the format of all the archive's objects.
+/// The number is the object's format.
 const HEADING: &[u8] = b"countersign feed 1\n";
 
 #[derive(Clone)]
@@ -28,7 +28,11 @@ pub struct Trusted(RwLock<Option<(ClusterId, Vec<PublicKey>)>>);
 
 impl Signer {
     pub fn sign<T: Signable>(&self, value: &T) -> Vec<u8> {
-        let (Self { cluster, key }, mut bytes) = (self, HEADING.to_vec());
+        self.sign_under(HEADING, value)
+    }
+
+    pub fn sign_under<T: Signable>(&self, heading: &[u8], value: &T) -> Vec<u8> {
+        let (Self { cluster, key }, mut bytes) = (self, heading.to_vec());
         codec::encode_into(&(value, cluster, key.public(), key.sign(cluster, value)), &mut bytes);
         bytes
     }
@@ -41,7 +45,15 @@ impl Trusted {
 
     /// An error says what is wrong with "it".
     pub fn open<T: Signable + DeserializeOwned>(&self, bytes: &[u8]) -> Result<Opened<T>> {
-        let body = bytes.strip_prefix(HEADING).context("it is damaged, or from a newer version")?;
+        self.open_under(HEADING, bytes)
+    }
+
+    pub fn open_under<T: Signable + DeserializeOwned>(
+        &self,
+        heading: &[u8],
+        bytes: &[u8],
+    ) -> Result<Opened<T>> {
+        let body = bytes.strip_prefix(heading).context("it is damaged, or from a newer version")?;
         let (value, cluster, signer, signature): (T, ClusterId, PublicKey, Signature) =
             codec::decode(body).context("it is damaged")?;
         ensure!(signer.verifies(&cluster, &value, &signature), "it is damaged: its signature is wrong");

@@ -64,7 +64,7 @@ impl<'a> Term<'a> {
     pub async fn add(&mut self, signed: Vec<u8>) -> Result<()> {
         let (vault, number) = (&self.archive.vault, self.next_number());
         let stored =
-            Stored::new(self.archive.trusted.open::<Manifest>(&signed)?, super::manifest::hash(&signed));
+            Stored::new(Manifest::open(&signed, &self.archive.trusted)?, super::manifest::hash(&signed));
         self.newest.iter().try_for_each(|newest| self.archive.check_link(newest.hash, &stored))?;
         vault.write(&format!("{}{}", self.drafts(), self.claim), signed.clone()).await?;
         self.check().await?;

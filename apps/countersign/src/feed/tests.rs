@@ -22,28 +22,29 @@ use super::signed::Signer;
 use super::streams::Streams;
 use super::term::{Displaced, Term};
 use crate::backup::sequel::{Reading, Sequel};
+use crate::backup::standby::{followed, start_for};
 use crate::backup::vault::Vault;
 
-fn run(test: impl AsyncFnOnce(Archive) -> Result<()>) {
+pub(super) fn run(test: impl AsyncFnOnce(Archive) -> Result<()>) {
     crate::http::run(test(open(Arc::new(InMemory::new())))).unwrap();
 }
 
-fn open(store: Arc<dyn ObjectStore>) -> Archive {
+pub(super) fn open(store: Arc<dyn ObjectStore>) -> Archive {
     let mut vault = Vault::open(".", &Default::default()).unwrap();
     vault.store = store;
     Archive::new(vault, Default::default())
 }
 
-fn signer() -> Signer {
+pub(super) fn signer() -> Signer {
     Signer { cluster: ClusterId::default(), key: countersign_credentials::generate_key() }
 }
 
-fn record(count: u64, home: &str, change: Change) -> Record {
+pub(super) fn record(count: u64, home: &str, change: Change) -> Record {
     Record { stamp: Stamp { beat: 0, count }, home: home.as_bytes().into(), part: 0, changes: vec![change] }
 }
 
 /// Each sets the key `k` to its number, and then so many spaces.
-fn sets(numbers: std::ops::Range<u64>, width: usize) -> Vec<Record> {
+pub(super) fn sets(numbers: std::ops::Range<u64>, width: usize) -> Vec<Record> {
     let set = |number| Change::Set {
         key: "k".into(),
         value: format!("v{number}{}", " ".repeat(width)).into_bytes().into(),
@@ -52,7 +53,7 @@ fn sets(numbers: std::ops::Range<u64>, width: usize) -> Vec<Record> {
 }
 
 /// The next manifest, for a beat that ends at second `beat`. The records are dealt unevenly among the shares.
-async fn manifest(
+pub(super) async fn manifest(
     archive: &Archive,
     term: &Term<'_>,
     beat: u64,
@@ -85,7 +86,7 @@ async fn add(
     shares: u8,
     records: &[Record],
 ) -> Result<()> {
-    term.add(signer().sign(&manifest(archive, term, beat, shares, records).await?)).await
+    term.add(manifest(archive, term, beat, shares, records).await?.signed(&signer())).await
 }
 
 /// Each entry's id, with its value or the word `resolved`.
@@ -257,7 +258,7 @@ fn feeders_that_keep_displacing_each_other_write_one_chain_that_holds_all_that_t
             added
         };
         let added = futures_util::future::join_all((0..3).map(compete)).await.concat();
-        let [_, newest] = archive.ends().await?;
+        let (_, newest) = archive.ends().await?;
         let chain: Vec<_> = futures_util::TryStreamExt::try_collect(archive.walk(0, &newest)).await?;
         assert!(!added.is_empty() && added.iter().all(|it| chain[it.number as usize].hash == it.hash));
         Ok(())
@@ -271,18 +272,41 @@ fn a_time_stands_for_the_last_beat_before_it_unless_that_lacks_too_much() {
         for (beat, records) in [(10, 0), (11, 1), (12, 1), (70, 0), (170, 1)] {
             add(&archive, &mut term, beat, 1, &sets(0..records, 0)).await?;
         }
-        let times = [9_999, 10_000, 11_999, 69_000, 79_000, 81_000, 170_000, 170_001];
+        let times = [9_999, 10_000, 11_999, 69_000, 72_000, 72_001, 170_000, 170_001];
         for (time, expected) in
             times.into_iter().zip([None, Some(10), Some(11), Some(12), Some(70), None, Some(170), None])
         {
             assert_eq!(
-                archive.at(Moment::Time(time)).await.ok().map(|[last, _]| last.beat),
+                archive.at(Moment::Time(time), 0).await.ok().map(|[last, _]| last.beat),
                 expected,
                 "{time}"
             );
         }
         assert_eq!("1970-01-01T01:00:10.5+01:00".parse(), Ok(Moment::Time(10_500)));
         assert!("2027-01-08T14:02:00".parse::<Moment>().is_err(), "it has no zone");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_standby_goes_on_only_from_an_archive_that_has_the_very_beats_of_all_its_ranges() {
+    run(async |archive| {
+        let mirror = open(Arc::new(InMemory::new()));
+        let (mut term, mut mirrored) = (Term::claim(&archive).await?, Term::claim(&mirror).await?);
+        let common = manifest(&archive, &term, 1, 1, &sets(0..1, 0)).await?.signed(&signer());
+        term.add(common.clone()).await?;
+        mirrored.add(common).await?;
+        add(&archive, &mut term, 2, 1, &sets(1..2, 0)).await?;
+        let held = [archive.require(0).await?, archive.require(1).await?];
+        let start = async |archive| {
+            let stages = held.iter().map(|it| followed(0, it, it.records()));
+            start_for(archive, stages, &[held[1].signer]).await.ok().map(|it| it.number)
+        };
+        assert_eq!([start(&archive).await, start(&mirror).await], [Some(0), None]);
+        add(&mirror, &mut mirrored, 3, 1, &sets(1..3, 0)).await?;
+        assert_eq!(start(&mirror).await, None, "its second beat is another");
+        prune(&archive, Moment::Beat(1)).await?;
+        assert_eq!(start(&archive).await, Some(1), "no range needs what was pruned");
         Ok(())
     });
 }
@@ -307,8 +331,10 @@ fn a_replay_has_just_the_records_after_their_homes_marks_however_long_its_stretc
         }
         // A run that resumes leaves out the stretches that are done.
         let replay = async |last, max_bytes, resumes: bool| {
-            let last = archive.require(last).await?;
-            let sequel = Sequel::new(open(archive.vault.store.clone()), id, 0, &last, max_bytes).await?;
+            let ((first, _), last) = (archive.ends().await?, archive.require(last).await?);
+            let sequel =
+                Sequel::new(open(archive.vault.store.clone()), id, first, (&last, Moment::End), max_bytes)
+                    .await?;
             let (mut deltas, mut reading) = (Vec::new(), Reading::default());
             for (done, stretch) in sequel.stretches.iter().enumerate() {
                 if resumes {

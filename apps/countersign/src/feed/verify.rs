@@ -9,6 +9,7 @@ use futures_util::TryStreamExt;
 use serde_json::json;
 
 use super::archive::{Archive, Stored};
+use super::dates::Located;
 use super::limits::*;
 use super::moment::{Moment, describe};
 use crate::backup::cipher::IdentityFiles;
@@ -36,13 +37,20 @@ pub struct Args {
 
 pub async fn run(Args { place, signed_by, since, identities, json, s3 }: Args) -> Result<()> {
     let archive = Archive::new(Vault::open(&place, &s3)?, identities.load()?);
-    let [mut first, last] = archive.ends().await?;
+    let (mut first, last) = archive.ends().await?;
     if !signed_by.is_empty() {
         archive.check_signer(&last, &signed_by)?;
     }
     if let Some(since) = since {
-        let number = archive.seek(first.number + 1..=last.number, |it| since.is_passed_by(it)).await?;
-        first = archive.require(number - 1).await?;
+        let dates = archive.dates(first..=last.number, |it| it.has_just_passed(since)).await?;
+        first = Located::new(since, &dates).surely_before().map_or(first, |it| it.number);
+    }
+    let first = archive.require(first).await?;
+    // Feeders go on from the newest manifest's order, and delete it once there is a newer.
+    if let Err(error) = archive.cut_of(&last).await
+        && archive.next(&last).await?.is_none()
+    {
+        return Err(error);
     }
     let check =
         async |manifest: std::sync::Arc<Stored>| check_pieces(&archive, &manifest).await.map(|()| manifest);

@@ -145,11 +145,12 @@ impl Writer {
                 opened_ms: from.closed_ms,
                 closed_ms: cut.closed_ms,
                 fixed_ms: cut.fixed_ms,
+                closed_after: cut.closed_after,
                 order: posted.hash,
                 recipients: self.recipients.clone(),
                 shares: self.all_shares(own, posted, &term).await?,
             };
-            term.add(self.signer.sign(&manifest)).await?;
+            term.add(manifest.signed(&self.signer)).await?;
             pace.note_manifest(manifest.is_idle());
             if let Some(gap) = manifest.gap() {
                 tracing::error!(gap, beat = cut.beat, "the feed has a gap; take a backup");

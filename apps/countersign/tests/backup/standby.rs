@@ -167,3 +167,16 @@ fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
     standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap();
     assert_eq!(listing(&standby), before);
 }
+
+#[test]
+fn a_standby_is_given_up_only_whole_and_on_purpose() {
+    let source = cluster(1, &["--feeders=1"]);
+    call(&mut source.client(), "SET {bob} 1");
+    let (standby, _) = standby_of(&source);
+    let some = ["restore", "--give-up", "--prefix={ann}", "--under=old/", "--allow=standby"];
+    assert_fails(standby.ask(&some), "is a standby");
+    assert_fails(standby.ask(&some[..2]), "--allow standby");
+    assert!(standby.client().call(&["GET", "{bob}"]).unwrap().asks_to_try_again());
+    standby.ask::<Value>(&["restore", "--give-up", "--allow=standby"]).unwrap();
+    assert!(listing(&standby).is_empty());
+}
