@@ -2,12 +2,12 @@
 //!
 //! A batch runs atomically and in order. One that begins with a read holds only reads. A few reads may follow writes, since
 //! they would otherwise cost a round trip, and the writes behind them another entry. Every copy works such a read out, and
-//! remembers it for a retry. But a `GET` that follows a plain `SET` of its key needs no node, and nor does a `SET` that the
-//! next one replaces, unless the change feed is on. So any pipeline of those two on one key takes two round trips.
+//! remembers it for a retry. But a `GET` that follows a plain `SET` of its key needs no node. So any pipeline of
+//! those two on one key takes two round trips. Every write leaves, since the change feed must have it.
 
 use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES};
 use countersign_types::Failure;
-use countersign_types::command::{Fault, Reply, Value};
+use countersign_types::command::{Fault, Value};
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form, take_values};
 use countersign_types::keys::group;
 use smallvec::SmallVec;
@@ -23,8 +23,6 @@ pub(crate) enum Source {
     Node,
     /// For a `GET`: what this member of the batch reads or sets.
     Earlier(u16),
-    /// For a `SET`, which succeeds if the batch does.
-    Replaced,
 }
 
 pub(crate) enum Split {
@@ -38,7 +36,6 @@ pub(crate) enum Split {
 pub(crate) fn of<'a>(
     commands: impl Iterator<Item = &'a EncodedCommand>,
     reply_bytes: usize,
-    keeps_every_write: bool,
 ) -> Option<(Few<Source>, EncodedCommand)> {
     let (mut members, mut sources) = (Few::<&EncodedCommand>::new(), Few::new());
     let (mut bytes, mut keys, mut carried) = (0, 0, 0);
@@ -70,11 +67,6 @@ pub(crate) fn of<'a>(
             || (first.form != Form::Across && is_elsewhere())
         {
             break;
-        }
-        if let Some(at) = earlier.filter(|&at| (members[at].form, command.form) == (Form::Set, Form::Set))
-            && !keeps_every_write
-        {
-            sources[at] = Source::Replaced;
         }
         members.push(command);
         sources.push(source);
@@ -135,7 +127,6 @@ pub(crate) fn split<'a>(
         None => {}
     }
     let reply = |(&(command, source), values)| match source {
-        Source::Replaced => Reply::One(Value::Ok).into(),
         Source::Earlier(at) if members[usize::from(at)].0.writes => members[usize::from(at)].0.echo(),
         Source::Earlier(_) | Source::Node => EncodedReply::to(command, values),
     };
@@ -149,7 +140,6 @@ fn divide<'a>(members: &[(&EncodedCommand, Source)], reply: &'a EncodedReply) ->
         values.push(match source {
             Source::Node => take_values(&mut rest, command.ops.into())?,
             Source::Earlier(at) => values[usize::from(at)],
-            Source::Replaced => &[],
         });
     }
     rest.is_empty().then_some(values)

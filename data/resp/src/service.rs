@@ -25,8 +25,6 @@ pub struct Service {
     pub now_ms: Millis,
     /// How late its ticks have recently been.
     pub lag_ms: Millis,
-    /// The change feed is on, so even a `SET` that the next one replaces must reach its range.
-    pub keeps_every_write: bool,
     pub(crate) room: Room,
     pub info: Arc<Info>,
     pub access: AccessLog,
@@ -48,7 +46,6 @@ impl Service {
             users_edition: 0,
             now_ms: 0,
             lag_ms: 0,
-            keeps_every_write: false,
             room: Room::default(),
             info: Arc::default(),
             access: AccessLog::default(),

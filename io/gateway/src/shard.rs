@@ -167,10 +167,6 @@ impl Shard {
         }
     }
 
-    pub fn set_has_feed(&mut self, has_feed: bool) {
-        self.service.keeps_every_write = has_feed;
-    }
-
     /// Call it after each batch of events. The input that they announce has come after `since_ms`, and its time runs
     /// from then, whichever queue it waits in.
     pub fn note_time(&mut self, now_ms: Millis, since_ms: Millis) {

@@ -76,7 +76,6 @@ impl Thread {
         let now = self
             .network
             .receive(&mut self.dispatcher, max_wait, &mut |event, _| self.shard.handle_event(event));
-        self.shard.set_has_feed(!self.dispatcher.router.log().charter().feeders.is_empty());
         self.shard.note_time(now.steady_ms, self.network.events_since_ms());
         loop {
             match inbox.try_recv() {

@@ -90,7 +90,7 @@ impl Lanes {
             (places, _) = self.joinable(front, end, ready.filter(is_awaited));
         }
         let commands = places.iter().map_while(|&place| self[place].command());
-        let (sources, command) = batch::of(commands, self.usual_reply_bytes, self.keeps_every_write)?;
+        let (sources, command) = batch::of(commands, self.usual_reply_bytes)?;
         for (&place, &source) in places.iter().zip(&sources) {
             (self[place].source, self[place].has_left, self[place].joined) = (source, true, 0);
         }

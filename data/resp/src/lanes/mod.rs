@@ -89,7 +89,6 @@ pub(crate) struct Lanes {
     read: usize,
     /// A moving average of the size of results.
     pub(crate) usual_reply_bytes: usize,
-    pub(crate) keeps_every_write: bool,
 }
 
 impl Lanes {
@@ -364,11 +363,8 @@ impl Lanes {
         let may_leave =
             |&place: &usize| place < end && self[place].stopped.is_none() && self[place].holds == 0;
         let due = self.lane(front).take(most).take_while(may_leave);
-        let (sources, command) = batch::of(
-            due.map_while(|place| self[place].command()),
-            self.usual_reply_bytes,
-            self.keeps_every_write,
-        )?;
+        let (sources, command) =
+            batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes)?;
         sources.iter().fold(front, |place, &source| {
             (self[place].source, self[place].has_left) = (source, true);
             place + self[place].next as usize

@@ -371,7 +371,6 @@ impl Session {
 
     #[inline(always)]
     fn push_command(&mut self, service: &Service, entry: Entry, command: EncodedCommand, writes: bool) {
-        self.lanes.keeps_every_write = service.keeps_every_write;
         self.push_in_lane(Entry { lane: lane_of(service, command.key()), ..entry }, command, writes);
     }
 

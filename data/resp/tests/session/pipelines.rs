@@ -67,21 +67,21 @@ fn a_set_that_a_read_has_seen_is_not_replaced_by_the_next() {
 }
 
 #[test]
-fn gets_and_sets_of_one_key_leave_as_the_first_read_and_the_last_write() {
+fn gets_and_sets_of_one_key_leave_as_the_first_read_and_the_writes() {
     let mut world = World::new();
     world.send("GET a; GET a; SET a 1; GET a; SET a 2; SET a 3; GET a");
-    for op in [Op::Get { key: "a".into() }, Op::Set { key: "a".into(), value: "3".into() }] {
+    let sets = ["1", "2", "3"].map(|it| Op::Set { key: "a".into(), value: it.into() });
+    for ops in [&[Op::Get { key: "a".into() }][..], &sets] {
         let command = world.take_only_command();
-        assert_eq!(command.1, Command::One(op));
+        assert_eq!(command.1.ops(), ops);
         world.complete(command);
     }
     assert_eq!(world.take_output(), "$-1 $-1 +OK $1 1 +OK +OK $1 3");
 }
 
 #[test]
-fn with_the_change_feed_on_every_set_of_one_key_leaves() {
+fn every_set_of_one_key_leaves() {
     let mut world = World::new();
-    world.service.keeps_every_write = true;
     world.send("SET a 1; GET a; SET a 2; SET a 3");
     let command = world.take_only_command();
     assert_eq!(command.1.ops(), ["1", "2", "3"].map(|it| Op::Set { key: "a".into(), value: it.into() }));
