@@ -49,6 +49,11 @@ impl Library {
         self != Library::Other
     }
 
+    /// Whether it is sure to read all replies to a pipeline before it sends more. Others may be mistaken for an old go-redis.
+    pub(crate) fn takes_turns(self) -> bool {
+        matches!(self, Library::RedisPy | Library::GoRedis)
+    }
+
     /// Whether one timeout covers all replies to a pipeline, so that no wait can be excused, however deep that is.
     pub(crate) fn times_whole_pipelines(self) -> bool {
         matches!(self, Library::GoRedis | Library::OldGoRedis)

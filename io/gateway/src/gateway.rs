@@ -147,13 +147,14 @@ impl Gateway {
         while !stop.load(Ordering::Relaxed) {
             self.turn()?;
         }
-        self.stop()
+        self.stop(false)
     }
 
-    /// Takes no more clients or commands, and returns once the commands already taken are answered.
-    pub fn stop(mut self) -> Result<(), GatewayError> {
+    /// Takes no more clients or commands, and returns once the commands already taken are answered. Unless it `is_hurried`, it
+    /// also gives busy clients the time to read those answers.
+    pub fn stop(mut self, is_hurried: bool) -> Result<(), GatewayError> {
         self.listener = None;
-        self.tell_all(|| Input::Finish);
+        self.tell_all(|| Input::Finish { is_hurried });
         let deadline = Instant::now() + Duration::from_millis(STOP_WITHIN_MS);
         while self.loads().any(|load| load.clients > 0) && Instant::now() < deadline {
             self.turn()?;

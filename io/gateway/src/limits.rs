@@ -26,10 +26,8 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(120);
 /// A client may go this long without a login. It leaves a person time to type `AUTH`.
 pub(crate) const LOGIN_WITHIN_MS: Millis = 60_000;
 /// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
-/// among them. So input is read and dropped until the client closes too, or for this long.
+/// among them. So input is read and dropped until the client closes too, or for at least this long.
 pub(crate) const LINGER_MS: Millis = 1_000;
-/// Replies beyond this may not fit in the client's own socket, so it gets as long to fetch them as one that hangs.
-pub(crate) const DELIVERED_BYTES: usize = 32 << 10;
 /// A client that waits for each reply sends its next request within this time.
 pub(crate) const PROMPT_MS: Millis = 4;
 /// Small replies leave in one write. A large value takes three, with what comes before and after it.

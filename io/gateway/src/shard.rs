@@ -42,7 +42,9 @@ pub enum Input {
     KeepAtMost(usize),
     Users(Vec<User>),
     Info(Arc<Info>),
-    Finish,
+    Finish {
+        is_hurried: bool,
+    },
 }
 
 pub struct Shard {
@@ -114,7 +116,7 @@ impl Shard {
             }
             Input::Users(users) => self.service.set_users(users),
             Input::Info(info) => self.service.info = info,
-            Input::Finish => self.finish(now_ms),
+            Input::Finish { is_hurried } => self.finish(is_hurried, now_ms),
         }
     }
 
@@ -207,9 +209,10 @@ impl Shard {
     }
 
     /// Each connection closes once the commands that it has taken are answered.
-    fn finish(&mut self, now_ms: Millis) {
+    fn finish(&mut self, is_hurried: bool, now_ms: Millis) {
         for index in 0..self.slots.all.capacity() {
             if let Some(Slot { connection: Some(connection), .. }) = self.slots.wake(index) {
+                connection.is_hurried = is_hurried;
                 connection.stop(now_ms);
             }
         }

@@ -81,7 +81,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         }
     }
     readiness.set(STOPPING);
-    Ok(gateway.stop()?)
+    Ok(gateway.stop(stop.requested() == Some(super::stop::Stop::AtOnce))?)
 }
 
 /// Each file stands alone: a botched renewal must not keep a removed user in.

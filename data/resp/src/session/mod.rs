@@ -235,7 +235,7 @@ impl Session {
     pub fn advance_output(&mut self, service: &mut Service, written: usize) {
         self.output.advance(written, &mut service.spare_buffers);
         if written > 0 {
-            self.pace.note_written(written, service.now_ms);
+            self.pace.note_written(service.now_ms);
         }
         self.pace.unwritten_ms.take_if(|_| self.output.len() == 0);
     }

@@ -54,9 +54,8 @@ pub(super) struct Pace {
     written_ms: Millis,
     /// When that input's time began.
     newest_ms: Millis,
-    /// The bytes that have come and left since input last found the session at rest.
+    /// The bytes that have come since input last found the session at rest.
     pipeline_bytes: usize,
-    replied_bytes: usize,
     /// When the last two requests failed that had used up their time, the earlier first.
     late_ms: [Option<Millis>; 2],
     /// When the oldest request arrived whose reply has not been written.
@@ -110,8 +109,7 @@ impl Pace {
     }
 
     #[inline]
-    pub(super) fn note_written(&mut self, bytes: usize, now_ms: Millis) {
-        self.replied_bytes += bytes;
+    pub(super) fn note_written(&mut self, now_ms: Millis) {
         self.written_ms = now_ms;
         if self.progress == Progress::Jammed {
             self.progress = Progress::Stalled;
@@ -239,7 +237,7 @@ impl Session {
             return;
         }
         if self.is_at_rest() {
-            (self.pace.pipeline_bytes, self.pace.replied_bytes) = (0, 0);
+            self.pace.pipeline_bytes = 0;
         }
         self.pace.pipeline_bytes += bytes;
         (self.pace.read_ms, self.pace.newest_ms) = (service.now_ms, began_ms);
@@ -267,9 +265,9 @@ impl Session {
         }
     }
 
-    /// How much has been written in reply to its client's latest pipeline.
-    pub fn replied_bytes(&self) -> usize {
-        self.pace.replied_bytes
+    /// Whether its client may send more before it has read the reply to a write.
+    pub fn may_send_before_reading(&self) -> bool {
+        self.pace.has_written && !self.login.library.takes_turns()
     }
 
     /// When the time of input begins that the caller dates at `arrived_ms`.

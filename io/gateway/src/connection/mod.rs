@@ -55,6 +55,8 @@ pub struct Connection {
     waits: Waits,
     /// When it was told to [stop](Connection::stop).
     stopping_ms: Option<Millis>,
+    /// Whether it is to close soon after its replies have left, though its client may not have read them.
+    pub is_hurried: bool,
 }
 
 impl Connection {
@@ -74,6 +76,7 @@ impl Connection {
             holds_replies: false,
             waits: Waits::default(),
             stopping_ms: None,
+            is_hurried: false,
         }
     }
 

@@ -9,9 +9,7 @@ use countersign_types::Millis;
 
 use super::{Connection, Phase};
 use crate::gauges::Counts;
-use crate::limits::{
-    DELIVERED_BYTES, LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, STALLED_INPUT_MS, STOP_WITHIN_MS,
-};
+use crate::limits::{LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, STALLED_INPUT_MS, STOP_WITHIN_MS};
 
 impl Connection {
     /// A client that would resend its pipeline from the start is first read to the end of it.
@@ -59,10 +57,11 @@ impl Connection {
         }
     }
 
+    /// A busy client may have yet to read the reply to a write, and would lose it if its next command met a closed socket.
     pub(super) fn linger(&mut self, now_ms: Millis) {
-        // A client that resends pipelines sends nothing while it reads, so it cannot cause a reset.
-        let is_safe = self.session.replied_bytes() <= DELIVERED_BYTES || self.session.resends_pipelines();
-        self.phase = Phase::Lingering { until_ms: now_ms + if is_safe { LINGER_MS } else { HUNG_CLIENT_MS } };
+        let is_at_risk = self.session.may_send_before_reading() && !self.is_hurried;
+        let read_by_ms = if is_at_risk { self.written_ms + HUNG_CLIENT_MS } else { 0 };
+        self.phase = Phase::Lingering { until_ms: read_by_ms.max(now_ms + LINGER_MS) };
     }
 
     /// Acts on the time limits.

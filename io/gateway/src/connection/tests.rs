@@ -369,6 +369,20 @@ fn a_stop_refuses_the_requests_that_still_wait_for_their_turn() {
 }
 
 #[test]
+fn a_stop_gives_a_busy_client_the_time_to_read_the_reply_to_its_write() {
+    for (request, closed_ms) in [("INCR a\r\n", HUNG_CLIENT_MS), ("GET a\r\n", 1_100)] {
+        let mut pair = Pair::of("ioredis", "6.2.0");
+        pair.send(request);
+        pair.turn(0);
+        pair.connection.stop(100);
+        for now_ms in (100..=closed_ms).step_by(100) {
+            pair.turn(now_ms);
+            assert_eq!(pair.connection.is_closed(), now_ms == closed_ms, "at {now_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn a_client_that_logs_in_and_out_between_ticks_is_no_stranger() {
     let mut pair = Pair::of("redis-py", "8.2.1");
     for now_ms in (0..2 * LOGIN_WITHIN_MS).step_by(500) {
