@@ -60,12 +60,13 @@ impl Cursors {
         number
     }
 
-    /// A cursor may be used any number of times, since a client resends a request whose reply it lost.
-    pub(crate) fn resume_at(&self, cursor: u64) -> Option<Bytes> {
+    /// A cursor may be used any number of times, since a client resends a request whose reply it lost. It serves only
+    /// its own user, since it stands for a key.
+    pub(crate) fn resume_at(&self, user: &str, cursor: u64) -> Option<Bytes> {
         if cursor == 0 {
             return Some(Bytes::new());
         }
-        self.lock().users.values().find_map(|Share { keys, .. }| {
+        self.lock().users.get(user).and_then(|Share { keys, .. }| {
             keys.binary_search_by_key(&cursor, |(number, _)| *number).ok().map(|at| keys[at].1.clone())
         })
     }
@@ -90,10 +91,11 @@ mod tests {
         }
         let newest = cursors.save("ann", "last".into());
 
-        assert_eq!(cursors.resume_at(oldest), None);
-        assert_eq!(cursors.resume_at(anothers), Some("his".into()));
-        assert_eq!(cursors.resume_at(newest), Some("last".into()));
-        assert_eq!(cursors.resume_at(newest + 1), None);
+        assert_eq!(cursors.resume_at("ann", oldest), None);
+        assert_eq!(cursors.resume_at("bob", anothers), Some("his".into()));
+        assert_eq!(cursors.resume_at("ann", anothers), None);
+        assert_eq!(cursors.resume_at("ann", newest), Some("last".into()));
+        assert_eq!(cursors.resume_at("ann", newest + 1), None);
         assert!(cursors.lock().bytes <= MAX_CURSOR_BYTES);
     }
 }

@@ -103,6 +103,10 @@ impl Frame {
         Frame::error("NOLOG", "this router cannot write its access log; nothing was written")
     }
 
+    pub(crate) fn revoked() -> Frame {
+        Frame::error(TRY_AGAIN, "its user's rights or password changed while it waited; nothing was written")
+    }
+
     /// The reply to a command behind a write that has failed.
     pub(crate) fn stopped(cause: Cause) -> Frame {
         let text = "it came behind a write of this connection that found no room; nothing was written";

@@ -68,6 +68,8 @@ impl Task {
             }
             // It is answered whatever the cluster does.
             (Task::Count(count), Err(_)) if count.is_for_info() => count.reply(None),
+            (Task::Scan(scan), Err(failure)) => return Err(scan.allowed.conceal(failure)),
+            (Task::Count(count), Err(failure)) => return Err(count.allowed.conceal(failure)),
             (_, result) => return Err(result.err().unwrap_or(Failure::Unknown)),
         }))
     }

@@ -20,7 +20,7 @@ use crate::user::Keys;
 pub(crate) struct KeyCount {
     /// The last is the next to read.
     unread: Vec<Span>,
-    allowed: Keys,
+    pub(crate) allowed: Keys,
     /// How many it has read, and how many of those were allowed.
     read: u64,
     keys: u64,

@@ -120,7 +120,9 @@ pub(crate) const MAX_WATCHED_KEYS: usize = 1024;
 
 /// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.
 pub(crate) const MAX_SCAN_KEYS: u64 = 10_000;
-/// Nor does it visit more ranges than this, so that it answers in time even if they are all empty.
+/// For a user whose keys lie among others, it reads so many at a time. Only many tags together can then use up that bound.
+pub(crate) const SCATTERED_PAGE_KEYS: u64 = MAX_SCAN_KEYS / 20;
+/// One `SCAN` visits no more ranges than this, so that it answers in time even if they are all empty.
 pub(crate) const MAX_SCAN_PAGES: u32 = 64;
 /// `DBSIZE` counts no more keys than this, which takes a second or two.
 pub(crate) const MAX_COUNTED_KEYS: u64 = 4_000_000;

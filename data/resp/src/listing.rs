@@ -3,13 +3,13 @@
 use countersign_kv::{MAX_REPLY_BYTES, item_bytes};
 use countersign_types::command::{Command, Fault};
 use countersign_types::encoded::{Buffer, Pairs};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, keys};
 
 use crate::cursors::Cursors;
 use crate::frame::{Frame, blob};
 use crate::glob::Glob;
 use crate::job::Step;
-use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES};
+use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES, SCATTERED_PAGE_KEYS};
 use crate::user::{Keys, User};
 
 /// The room that a listing takes before it has found anything.
@@ -88,14 +88,17 @@ impl Range {
     }
 }
 
+/// Keys that its user may not read do not count toward `COUNT`, or the cursor would show whether there are any.
 #[derive(Debug)]
 pub(crate) struct Scan {
     /// The last is the next to read.
     unread: Vec<Span>,
     user_name: String,
-    allowed: Keys,
+    pub(crate) allowed: Keys,
     pattern: Option<Glob>,
     keys_left: u64,
+    /// How many it has read, allowed or not.
+    read: u64,
     pages_left: u32,
     matches: Found,
     bytes: usize,
@@ -109,11 +112,15 @@ impl Scan {
         let wanted = prefixed.intersection(&Span { start, end: None });
         let unread = allowed.spans().into_iter().rev().map(|span| span.intersection(&wanted));
         Self {
-            unread: unread.filter(|span| !span.is_empty()).collect(),
+            unread: unread
+                .filter(|span| !span.is_empty())
+                .filter_map(|span| allowed.skip_others(span))
+                .collect(),
             user_name: user.name.clone(),
             allowed,
             pattern,
             keys_left: count.min(MAX_SCAN_KEYS),
+            read: 0,
             pages_left: MAX_SCAN_PAGES,
             matches: Found::new(),
             bytes: 0,
@@ -121,9 +128,15 @@ impl Scan {
     }
 
     pub(crate) fn step(&mut self, cursors: &Cursors) -> Step {
-        let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
+        let may_read = self.keys_left > 0
+            && self.read < MAX_SCAN_KEYS
+            && self.pages_left > 0
+            && self.bytes < MAX_REPLY_BYTES;
+        let limit = if self.allowed.are_scattered() { SCATTERED_PAGE_KEYS } else { self.keys_left };
         match self.unread.last() {
-            Some(span) if may_read => Step::Send(page(span.clone(), false, self.keys_left, false)),
+            Some(span) if may_read => {
+                Step::Send(page(span.clone(), false, limit.min(MAX_SCAN_KEYS - self.read), false))
+            }
             _ => Step::Done(self.reply(cursors)),
         }
     }
@@ -134,18 +147,22 @@ impl Scan {
         Frame::Array(vec![Frame::text(&cursor.to_string()), self.matches.take()])
     }
 
-    pub(crate) fn absorb(&mut self, pairs: Pairs, rest: Option<Span>, cursors: &Cursors) -> Step {
-        self.keys_left = self.keys_left.saturating_sub(pairs.len() as u64);
+    pub(crate) fn absorb(&mut self, pairs: Pairs, mut rest: Option<Span>, cursors: &Cursors) -> Step {
+        self.read += pairs.len() as u64;
         self.pages_left -= 1;
-        self.unread.pop();
-        self.unread.extend(rest);
-        for (key, _) in pairs {
-            self.bytes += item_bytes(key);
-            if self.allowed.contains(key) && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(key))
-            {
+        self.bytes += pairs.iter().map(|(key, _)| item_bytes(key)).sum::<usize>();
+        let end = self.unread.pop().and_then(|span| span.end);
+        for (key, _) in pairs.into_iter().filter(|(key, _)| self.allowed.contains(key)) {
+            if self.pattern.as_ref().is_none_or(|pattern| pattern.matches(key)) {
                 self.matches.push(key);
             }
+            self.keys_left = self.keys_left.saturating_sub(1);
+            if self.keys_left == 0 && self.allowed.are_scattered() {
+                rest = Some(Span { start: keys::successor(key), end }).filter(|rest| !rest.is_empty());
+                break;
+            }
         }
+        self.unread.extend(rest.and_then(|rest| self.allowed.skip_others(rest)));
         self.step(cursors)
     }
 }

@@ -63,18 +63,17 @@ impl Login {
         *self = Self { address, library, lapse, trusted_ms, ..Self::new(self.id) };
     }
 
-    /// Takes on the user's new rights, or logs them out if their password no longer holds. Returns whether the users have
-    /// changed under this login.
-    pub(crate) fn follow_users(&mut self, service: &mut Service) -> bool {
+    /// Takes on the user's new rights, or logs them out if their password no longer holds. If the users have changed under
+    /// this login, it returns the one that it had.
+    pub(crate) fn follow_users(&mut self, service: &mut Service) -> Option<Arc<User>> {
         let edition = std::mem::replace(&mut self.users_edition, service.users_edition);
-        let Some(old) = self.user.as_ref().filter(|_| edition != service.users_edition) else { return false };
+        let old = self.user.as_ref().filter(|_| edition != service.users_edition)?;
         let new = service.authenticate(old.name.as_bytes(), &self.password.0);
         if new.is_none() {
             service.log(self.record(Event::LoggedOut));
             (self.password, self.lapse) = (Password::default(), Lapse::Recent);
         }
-        self.user = new;
-        true
+        std::mem::replace(&mut self.user, new)
     }
 
     /// Whether a `GET` or a `SET` of this key needs no further check, and no line in the access log.

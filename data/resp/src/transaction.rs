@@ -21,7 +21,7 @@ use countersign_types::keys::group;
 
 use crate::frame::Frame;
 use crate::limits::MAX_WATCHED_KEYS;
-use crate::user::User;
+use crate::user::{Denial, User};
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -32,7 +32,9 @@ struct Queue {
     /// Those that `ops` name.
     keys: usize,
     doomed: bool,
-    /// Whether its user has meanwhile lost their login, or the right to make it.
+    /// Set if its user has meanwhile lost the right to make it.
+    denial: Option<Denial>,
+    /// Whether it has lost that right, or its login.
     has_lapsed: bool,
 }
 
@@ -114,10 +116,11 @@ impl Transaction {
         *self = Self { watched_exec: self.watched_exec, ..Self::default() };
     }
 
-    /// Forgets the queue, but leaves the watches to guard the client's next try.
-    pub(crate) fn discard_queue(&mut self) {
-        self.queue = None;
-        self.bytes = self.watches.keys().map(|key| item_bytes(key)).sum();
+    /// The same for want of a login or a right. The client may log in and send the queue again, which must not run unguarded.
+    pub(crate) fn lapse(&mut self) {
+        let has_lost_watches = self.has_lost_watches || self.is_watching();
+        self.discard();
+        self.has_lost_watches = has_lost_watches;
     }
 
     pub(crate) fn queue_op(&mut self, op: Op) -> Result<Frame, Frame> {
@@ -140,20 +143,30 @@ impl Transaction {
         }
     }
 
-    /// Holds what is queued to its user's new rights. If they forbid it, `EXEC` fails. The same commands may be sent again
-    /// after another login, so that `EXEC` leaves the watches on.
+    /// Holds what is queued to its user's new rights. If they forbid it, `EXEC` fails.
     pub(crate) fn authorize_again(&mut self, user: Option<&User>) {
         let Some(queue) = &mut self.queue else { return };
-        match user.and_then(|user| queue.ops.iter().map(|op| user.authorize(op.clone()).ok()).collect()) {
-            Some(ops) => queue.ops = ops,
-            None => queue.has_lapsed = true,
+        match user.map(|user| queue.ops.iter().map(|op| user.authorize(unrestricted(op.clone()))).collect()) {
+            Some(Ok(ops)) => queue.ops = ops,
+            refusal => {
+                queue.has_lapsed = true;
+                queue.denial = refusal.and_then(Result::err);
+            }
         }
+    }
+
+    /// Why this user may not run it, if so. `EXEC` would tell whether a watched key has changed, so it counts as a read of those.
+    pub(crate) fn take_denial(&mut self, user: &User) -> Option<Denial> {
+        let queue = self.queue.as_mut()?;
+        let denial =
+            queue.denial.take().or_else(|| self.watches.keys().find_map(|key| user.check_key(key).err()));
+        denial.inspect(|_| queue.has_lapsed = true)
     }
 
     /// For the `EXEC` whose entry will have this `number`.
     pub(crate) fn execute(&mut self, number: u32) -> Execution {
         if self.queue.as_ref().is_some_and(|queue| queue.has_lapsed) {
-            self.discard_queue();
+            self.lapse();
             return Execution::Reply(discarded());
         }
         let Self { watches, queue, has_lost_watches, watched_exec, .. } = std::mem::take(self);
@@ -199,6 +212,15 @@ impl Transaction {
         }
         self.bytes += bytes;
         Ok(())
+    }
+}
+
+/// The operation as its client sent it.
+fn unrestricted(op: Op) -> Op {
+    let Op::AddOnly(add) = op else { return op };
+    match add.id {
+        Some(id) => Op::Once { id, write: add.write.into() },
+        None => add.write.into(),
     }
 }
 

@@ -3,7 +3,7 @@
 use countersign_kv::Change;
 use countersign_types::command::{AddOnly, Op};
 use countersign_types::snapshot::{Manage, Owner};
-use countersign_types::{Bytes, Hash, Span, keys};
+use countersign_types::{Bytes, Failure, Hash, Span, keys};
 use serde::{Deserialize, Serialize};
 
 /// The user whom `AUTH password` names.
@@ -65,6 +65,17 @@ impl User {
 
     pub(crate) fn has_password(&self, guess: &[u8]) -> bool {
         hash_password(self.salt, guess) == self.password_hash
+    }
+
+    /// Whether it is sure to have every right of `other`.
+    pub(crate) fn covers(&self, other: &User) -> bool {
+        let has_all = |more: &[String], fewer: &[String]| fewer.iter().all(|prefix| more.contains(prefix));
+        self.read_only <= other.read_only
+            && self.add_only <= other.add_only
+            && self.delete_spans >= other.delete_spans
+            && has_all(&other.write_once, &self.write_once)
+            && (self.prefixes.is_empty()
+                || (!other.prefixes.is_empty() && has_all(&self.prefixes, &other.prefixes)))
     }
 
     /// Gives the operation as this user may run it. Only a range's leader knows whether a write-once key exists,
@@ -157,7 +168,12 @@ impl Keys {
         self.0.is_empty() || self.0.iter().any(|prefix| begins_with(key, prefix))
     }
 
-    /// Disjoint spans, in order, that hold all of them. For a prefix that takes any tag they hold other keys too.
+    /// Whether they lie among keys that the user may not know of.
+    pub(crate) fn are_scattered(&self) -> bool {
+        self.0.iter().any(|prefix| prefix.starts_with(ANY_TAG))
+    }
+
+    /// Disjoint spans, in order, that hold all of them. If they are scattered, those hold other keys too.
     pub(crate) fn spans(&self) -> Vec<Span> {
         if self.0.is_empty() {
             return vec![Span::default()];
@@ -167,6 +183,31 @@ impl Keys {
         prefixes.sort_unstable();
         prefixes.dedup_by(|longer, shorter| longer.starts_with(*shorter));
         prefixes.into_iter().map(|prefix| Span::prefixed(prefix.as_bytes())).collect()
+    }
+
+    /// The failure of a listing, without the name of a key that may be another's.
+    pub(crate) fn conceal(&self, failure: Failure) -> Failure {
+        match failure {
+            Failure::Disputed(_) if self.are_scattered() => Failure::Disputed("a key on its way".into()),
+            failure => failure,
+        }
+    }
+
+    /// What is left of a span once it has passed over the keys of its first tag that cannot be among these.
+    pub(crate) fn skip_others(&self, span: Span) -> Option<Span> {
+        let tag @ [b'{', .., b'}'] = keys::group(&span.start) else { return Some(span) };
+        if !self.are_scattered() {
+            return Some(span);
+        }
+        let own = self
+            .0
+            .iter()
+            .filter_map(|prefix| resolve(prefix, tag))
+            .map(|prefix| Span::prefixed(&prefix.concat()));
+        let later_tags = Span::prefixed(tag).end.map(|start| Span { start, end: None });
+        let parts =
+            own.chain(later_tags).map(|part| part.intersection(&span)).filter(|part| !part.is_empty());
+        Some(Span { start: parts.map(|part| part.start).min()?, end: span.end })
     }
 }
 

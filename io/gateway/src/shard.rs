@@ -114,7 +114,11 @@ impl Shard {
             Input::KeepAtMost(count) => {
                 self.slots.beyond(count).into_iter().for_each(|index| self.reject(index))
             }
-            Input::Users(users) => self.service.set_users(users),
+            Input::Users(users) => {
+                self.service.set_users(users);
+                let connections = self.slots.all.iter_mut().filter_map(|(_, slot)| slot.connection.as_mut());
+                connections.for_each(|connection| connection.session.check_login(&mut self.service));
+            }
             Input::Info(info) => self.service.info = info,
             Input::Finish { is_hurried } => self.finish(is_hurried, now_ms),
         }

@@ -56,6 +56,7 @@ impl Lanes {
     #[inline]
     pub(super) fn stopped(&self, owner: usize) -> Option<Cause> {
         match &self[owner] {
+            Entry { is_revoked: true, .. } => Some(Cause::Other),
             Entry { seats: 0, stopped, .. } => *stopped,
             _ => self.with_seats(owner).filter_map(|place| self[place].stopped).max(),
         }

@@ -49,6 +49,8 @@ pub(crate) struct Entry {
     pub(crate) is_advancing: bool,
     /// Set if it or a write on which it depends has failed, so that its command must not leave.
     pub(crate) stopped: Option<Cause>,
+    /// Its user has lost a right since it was checked, so its command must not leave either.
+    pub(crate) is_revoked: bool,
     /// How many things hold it, and whether only they keep it from being ready.
     pub(crate) holds: u16,
     pub(crate) is_parked: bool,

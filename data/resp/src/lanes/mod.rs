@@ -214,6 +214,7 @@ impl Lanes {
             }
             let fail = &mut |_, entry: &mut Entry, result| {
                 entry.state = match stopped.filter(|_| entry.part.is_none()) {
+                    Some(_) if entry.is_revoked => State::Done(Frame::revoked()),
                     Some(cause) => State::Done(Frame::stopped(cause)),
                     None => State::Settled(result),
                 }

@@ -218,7 +218,7 @@ fn scan_request(mut arguments: Arguments) -> Parsed {
     let (mut pattern, mut count) = (None, DEFAULT_SCAN_COUNT);
     while let Some(option) = arguments.keyword() {
         match &option[..] {
-            b"match" => pattern = Some(glob(arguments.word()?)?),
+            b"match" => pattern = Some(arguments.word()?),
             b"count" => match arguments.integer()? {
                 positive @ 1.. => count = positive.unsigned_abs(),
                 _ => return Err(Mistake::syntax()),
@@ -229,7 +229,7 @@ fn scan_request(mut arguments: Arguments) -> Parsed {
             _ => return Err(Mistake::syntax()),
         }
     }
-    Ok(Request::Scan { cursor, pattern, count })
+    Ok(Request::Scan { cursor, pattern: pattern.map(glob).transpose()?, count })
 }
 
 fn pairs(mut arguments: Arguments, command: &str) -> Parsed<Vec<(Bytes, Bytes)>> {

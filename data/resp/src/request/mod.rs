@@ -147,6 +147,11 @@ impl Request {
         }
     }
 
+    pub(crate) fn may_change_user(&self) -> bool {
+        use LoginRequest::{Auth, Hello};
+        matches!(self, Request::Reset | Request::Login(Auth(_) | Hello { credentials: Some(_), .. }))
+    }
+
     fn without_snapshot(&self) -> &Request {
         if let Request::At(_, read) = self { read } else { self }
     }

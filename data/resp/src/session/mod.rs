@@ -287,8 +287,11 @@ impl Session {
     }
 
     /// Whether it starts only when all earlier requests have their replies. An error among them aborts a watched `EXEC`.
+    /// And all that are under way belong to one login, whose rights they [follow](Session::check_login).
     fn waits_for_all(&self, request: &Request) -> bool {
-        request.runs_alone() || (matches!(request, Request::Exec) && self.transaction.is_watching())
+        request.runs_alone()
+            || (matches!(request, Request::Exec) && self.transaction.is_watching())
+            || (request.may_change_user() && self.is_authenticated())
     }
 
     #[inline]
@@ -328,7 +331,16 @@ impl Session {
             }
             Start::Scatter(scatter, writes) => {
                 let unlogged = self.starting.unlogged;
-                let scattering = Scattering { scatter, name, arrived_ms, snapshot, writes, unlogged, bytes };
+                let scattering = Scattering {
+                    scatter,
+                    name,
+                    arrived_ms,
+                    snapshot,
+                    writes,
+                    unlogged,
+                    bytes,
+                    is_revoked: false,
+                };
                 self.begin_scattering(service, entry, scattering);
             }
             Start::Send(command, task, writes) => {

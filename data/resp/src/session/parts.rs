@@ -31,6 +31,7 @@ pub(super) struct Scattering {
     pub(super) writes: bool,
     pub(super) unlogged: Option<Awaited>,
     pub(super) bytes: usize,
+    pub(super) is_revoked: bool,
 }
 
 impl Session {
@@ -61,14 +62,23 @@ impl Session {
     pub(super) fn scatter(&mut self, service: &Service) {
         while self.parts.scattering.is_some()
             && self.lanes.unanswered().len() < MAX_PARTS
-            && let Some(Scattering { scatter, name, arrived_ms, snapshot, writes, unlogged, .. }) =
-                self.parts.scattering.as_deref_mut()
+            && let Some(Scattering {
+                scatter, name, arrived_ms, snapshot, writes, unlogged, is_revoked, ..
+            }) = self.parts.scattering.as_deref_mut()
             && let Some((part, command)) = scatter.next_part()
         {
             let ((lane, command), writes, unlogged) =
                 (encode(service, command, *snapshot), *writes, *unlogged);
             let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
-            let entry = Entry { name, arrived_ms, protocol, lane, part: Some(part), ..Entry::default() };
+            let entry = Entry {
+                name,
+                arrived_ms,
+                protocol,
+                lane,
+                part: Some(part),
+                is_revoked: *is_revoked,
+                ..Entry::default()
+            };
             if writes {
                 self.push_write(entry, command, unlogged);
             } else {

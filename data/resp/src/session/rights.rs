@@ -5,6 +5,7 @@ use countersign_types::command::Op;
 
 use super::{Session, lane_of};
 use crate::access::{Denials, Event, Line, Record};
+use crate::dependencies::Cause;
 use crate::frame::Frame;
 use crate::request::CommandId;
 use crate::service::Service;
@@ -14,9 +15,24 @@ impl Session {
     /// Follows a change of the users. An open transaction that its user may no longer make cannot run. But it stays
     /// open and the watches stay on: the client may log in again and carry on, and must not find its next commands
     /// running alone or unguarded.
-    pub(super) fn check_login(&mut self, service: &mut Service) {
-        if self.login.follow_users(service) {
-            self.transaction.authorize_again(self.login.user.as_deref());
+    pub fn check_login(&mut self, service: &mut Service) {
+        let Some(old) = self.login.follow_users(service) else { return };
+        self.transaction.authorize_again(self.login.user.as_deref());
+        if !self.login.user.as_ref().is_some_and(|new| new.covers(&old)) {
+            self.revoke_unsent();
+        }
+    }
+
+    /// Fails the commands that have yet to leave, so that they are checked again when they are resent. A write that has
+    /// begun goes on, since it ends within its time. A read need not, so it takes no further step.
+    fn revoke_unsent(&mut self) {
+        self.parts.scattering.iter_mut().for_each(|it| it.is_revoked = true);
+        for place in self.lanes.answered..self.lanes.len() {
+            let entry = &mut self.lanes[place];
+            entry.is_revoked = entry.command().is_some() && !(entry.writes() && entry.has_left);
+            if entry.is_revoked && entry.writes() {
+                self.fail_with_dependents(self.lanes.number(place), Cause::Other);
+            }
         }
     }
 

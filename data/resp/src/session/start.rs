@@ -19,6 +19,7 @@ use crate::scatter::Scatter;
 use crate::service::Service;
 use crate::tags::{check_counts, check_op_counts, named_keys};
 use crate::transaction::{Execution, discarded_for};
+use crate::user::Denial;
 
 /// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
@@ -49,7 +50,7 @@ impl Session {
         }
         match (self.starting.command.map(CommandId::name), error) {
             (Some("exec" | "discard"), error) if needs_login => {
-                self.transaction.discard_queue();
+                self.transaction.lapse();
                 error
             }
             // The access log has refused it, and it has ended its transaction already.
@@ -151,6 +152,9 @@ impl Session {
     }
 
     fn start_exec(&mut self, service: &mut Service) -> Result<Start, Frame> {
+        if let Some(Denial { reason, key }) = self.transaction.take_denial(self.login.user()?) {
+            service.log(self.record(Event::Denied(reason), Some(key)));
+        }
         Ok(match self.transaction.execute(self.lanes.next_number()) {
             Execution::Reply(frame) => Start::Done(frame),
             Execution::Send { command, replies } => {
@@ -225,8 +229,11 @@ impl Session {
         count: u64,
     ) -> Result<Start, Frame> {
         let user = self.login.user()?;
-        let start = service.cursors.resume_at(cursor).ok_or_else(|| {
-            Frame::error("ERR", "invalid cursor: it is too old, or from another router; scan again from 0")
+        let start = service.cursors.resume_at(&user.name, cursor).ok_or_else(|| {
+            Frame::error(
+                "ERR",
+                "invalid cursor: it is too old, or from another router or user; scan again from 0",
+            )
         })?;
         let mut scan = Box::new(Scan::new(start, user, pattern, count));
         let first = scan.step(&service.cursors);

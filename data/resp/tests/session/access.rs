@@ -7,7 +7,7 @@ use countersign_types::{Bytes, Failure};
 
 use crate::world::World;
 
-fn logged(world: &mut World, requests: &str) -> Vec<String> {
+pub fn logged(world: &mut World, requests: &str) -> Vec<String> {
     world.call(requests);
     let text = |bytes: Option<Bytes>| bytes.unwrap_or("-".into()).escape_ascii().to_string();
     let line = |Record { event, user, key, .. }| {
@@ -43,7 +43,7 @@ fn logins_and_refusals_name_their_user() {
     );
     assert_eq!(
         logged(&mut world, "AUTH adder secret; SET {a}1 y; SET {a}2 y; AUTH secret"),
-        ["adder LoggedIn -", "default LoggedIn -", "adder Denied {a}1"]
+        ["adder LoggedIn -", "adder Denied {a}1", "default LoggedIn -"]
     );
     world.service.set_users(Vec::new());
     world.wait_until(100);

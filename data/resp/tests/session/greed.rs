@@ -63,3 +63,13 @@ fn replies_that_a_full_transaction_drops_cost_no_more_than_their_requests() {
         assert!(allocated(request) < 3 * for_a_mistake, "{request}");
     }
 }
+
+#[test]
+fn scan_compiles_only_its_last_pattern() {
+    let World { session, service, .. } = &mut World::new();
+    let input = format!("SCAN 0{}\r\n", " MATCH a*b".repeat(5_000));
+    let measured = allocation_counter::measure(|| {
+        _ = session.handle_bytes(service, Admission::Admit, 0, input.as_bytes())
+    });
+    assert!(measured.count_total < 500, "{measured:?}");
+}

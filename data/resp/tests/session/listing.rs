@@ -16,7 +16,7 @@ fn world_with(keys: impl IntoIterator<Item = impl AsRef<str>>, value: &str) -> W
 }
 
 /// The cursor and the keys of a reply to `SCAN`.
-fn scanned(reply: &str) -> (String, Vec<String>) {
+pub fn scanned(reply: &str) -> (String, Vec<String>) {
     let mut words = reply.split(' ').filter(|word| !word.starts_with(['*', '$'])).map(String::from);
     (words.next().unwrap(), words.collect())
 }

@@ -14,6 +14,7 @@ mod pipelines;
 mod purges;
 mod refusing;
 mod resending;
+mod rights;
 mod room;
 mod snapshots;
 mod stock_clients;

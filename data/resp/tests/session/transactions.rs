@@ -93,25 +93,29 @@ fn change_the_password(world: &mut World) {
 
 #[test]
 fn a_watch_outlives_a_change_of_password() {
-    for interrupted in ["PING", "MULTI; SET k mine; EXEC", "UNWATCH"] {
+    for (interrupted, reply) in
+        [("PING", "*-1"), ("MULTI; SET k mine; EXEC", "-EXECABORT..."), ("UNWATCH", "*-1")]
+    {
         let mut world = World::new();
         world.script("WATCH k => +OK");
         world.call_elsewhere("SET k theirs");
         change_the_password(&mut world);
         world.script(&format!("{interrupted} => -NOAUTH..."));
-        world.script("AUTH new; MULTI; SET k mine; EXEC; GET k => +OK +OK +QUEUED *-1 $6 theirs");
+        world.script(&format!(
+            "AUTH new; MULTI; SET k mine; EXEC => +OK +OK +QUEUED {reply}\nGET k => $6 theirs"
+        ));
     }
 }
 
 #[test]
 fn a_watch_outlives_a_transaction_that_a_change_of_password_has_aborted() {
-    for (elsewhere, reply) in [("SET k theirs", "*-1"), ("GET k", "*1 +OK")] {
+    for (elsewhere, reply) in [("SET k theirs", "$6 theirs"), ("GET k", "$-1")] {
         let mut world = World::new();
         world.script("WATCH k; MULTI; SET k mine => +OK +OK +QUEUED");
         world.call_elsewhere(elsewhere);
         change_the_password(&mut world);
         world.script("AUTH new; EXEC => +OK -EXECABORT...");
-        world.script(&format!("MULTI; SET k mine; EXEC => +OK +QUEUED {reply}"));
+        world.script(&format!("MULTI; SET k mine; EXEC => +OK +QUEUED -EXECABORT...\nGET k => {reply}"));
     }
 }
 
@@ -134,7 +138,7 @@ fn an_exec_without_a_login_ends_the_queue_but_not_the_watch() {
     change_the_password(&mut world);
     world.script(
         "EXEC => -NOAUTH...
-         AUTH new; GET k; MULTI; SET k mine; EXEC => +OK $6 theirs +OK +QUEUED *-1",
+         AUTH new; GET k; MULTI; SET k mine; EXEC => +OK $6 theirs +OK +QUEUED -EXECABORT...",
     );
 }
 
