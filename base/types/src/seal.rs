@@ -220,9 +220,9 @@ impl Key {
     }
 
     /// Says that the write with this session and number has not run in the range that holds `key` in the last `span_ms`,
-    /// and never will. The span is one of [`disclaimed_spans`].
-    pub fn disclaimer(&self, write: (u64, u64), key: &[u8], span_ms: Millis) -> Tag {
-        shortened(Purpose::Disclaimer, &(write, serde_bytes::Bytes::new(key), span_ms), |bytes| {
+    /// and never will, since the range has forgotten all numbers `through` this. The span is one of [`disclaimed_spans`].
+    pub fn disclaimer(&self, write: (u64, u64), through: u64, key: &[u8], span_ms: Millis) -> Tag {
+        shortened(Purpose::Disclaimer, &(write, through, serde_bytes::Bytes::new(key), span_ms), |bytes| {
             self.mac(bytes)
         })
     }

@@ -3,39 +3,79 @@
 //! It is part of the replicated state, so it follows the range through elections, splits and moves. It is
 //! bounded without a clock: whatever it drops, it remembers having dropped, and never applies again.
 //!
+//! A session belongs to the member that its id names, and what is dropped of it counts only against that member's
+//! other sessions. So neither a stolen key nor a wrong date can make a range refuse another router's numbers.
+//!
 //! A node that is short of memory moves replies to its store as [`Page`]s. That is its own affair, and changes no
 //! answer. Only the [whole](Sessions::whole) form is the same on every copy. An image has that in parts: the sessions
 //! [without their replies](Sessions::bare), and then [the replies](Sessions::replies_from) a few at a time.
+
+mod shedding;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub use self::shedding::Shedding;
+use self::shedding::{MAX_SESSIONS, SURE_SESSIONS};
 use crate::command::{Reply, Value};
 use crate::disk::{DiskError, Rows, Space};
-use crate::{codec, prefetch};
+use crate::{ProcessId, codec, prefetch};
 
-/// Far more than the routers of one cluster, so that only those of the past are dropped.
-const MAX_SESSIONS: usize = 256;
 /// What a range remembers must fit in a node's memory now and then.
 const MAX_REPLY_BYTES: usize = 16 << 20;
-/// When the replies pass that, the oldest go until this much is left. A router that waits for one range cannot tell the
-/// others that its later writes are settled, so most of a busy range's replies are then of no more use.
-const REPLY_BYTES_AFTER_SHEDDING: usize = MAX_REPLY_BYTES / 2;
 /// What a kept reply, and each value in it, costs beyond its encoding.
 const REPLY_OVERHEAD_BYTES: usize = 64;
 const VALUE_OVERHEAD_BYTES: usize = 32;
-/// Copies differ in a few sessions at most, and each one that is named costs a search.
-const MAX_FORGOTTEN: usize = 2 * MAX_SESSIONS;
+/// The bits of a session's id that its owner draws. Those above name the owner.
+const DRAWN: u64 = (1 << 48) - 1;
+/// No charter has more members.
+const MAX_OWNERS: u16 = 4096;
+/// The sessions, and their owners' floors.
+const MAX_LISTED: usize = MAX_SESSIONS + MAX_OWNERS as usize;
+/// Copies differ in a few sessions at most.
+const MAX_FORGOTTEN: usize = MAX_LISTED + SURE_SESSIONS;
 const PREFETCHED_SESSIONS: usize = 4;
 /// A page ends with the reply that takes it to this cost.
 const PAGE_BYTES: usize = 256 << 10;
 /// Sets pages apart from the other series of [`Space::Kept`].
 pub const PAGE_SERIES: u8 = 0xfe;
 
-/// Routers' numbers follow the Unix time in microseconds. A range may push them a century ahead of a router's date,
-/// which allows for any wrong one, but not so far that they overflow.
-pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
+/// The numbers that each amendment adds. One thread would take years to use up half of them.
+const NUMBERS_PER_CHARTER: u64 = 1 << 46;
+
+/// The id of a session of this member. Earlier releases' ids have zeros where these have ones, and so are nobody's.
+pub const fn session_of(owner: ProcessId, drawn: u64) -> u64 {
+    (!owner.0 as u64) << DRAWN.count_ones() | if drawn & DRAWN == 0 { 1 } else { drawn & DRAWN }
+}
+
+#[inline]
+pub fn is_session_of(owner: ProcessId, session: u64) -> bool {
+    session == session_of(owner, session)
+}
+
+/// The id under which a range lists the floor of all unlisted sessions with this one's owner. No session has it.
+#[inline]
+fn owners_floor(session: u64) -> u64 {
+    session & !DRAWN | u64::from(!(MAX_OWNERS - 1)) << DRAWN.count_ones()
+}
+
+/// Where a router's numbers would best be at this date. That only spares a range the trouble of telling it where its
+/// earlier starts have ended.
+pub fn number_at(unix_ms: u64) -> u64 {
+    unix_ms.saturating_mul(1_000).min(last_number(0) / 2)
+}
+
+/// The highest that a write may have. Each amendment allows more, so a stolen key cannot use up those of the next.
+#[inline]
+pub fn last_number(charter: u32) -> u64 {
+    (1 << 56) + NUMBERS_PER_CHARTER.saturating_mul(charter.into()).min(1 << 63)
+}
+
+/// The highest floor that a leader may order, which leaves routers numbers to go on with.
+pub fn last_floor(charter: u32) -> u64 {
+    last_number(charter) - NUMBERS_PER_CHARTER / 2
+}
 
 /// Identifies a write across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +87,12 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// Whether a write may have it under the charter with this number.
+    #[inline]
+    pub fn is_possible(self, charter: u32) -> bool {
+        self.floor <= self.number && self.number <= last_number(charter)
+    }
+
     /// Whether both are of one write. Its attempts differ in their floors.
     pub fn is_same(self, other: Self) -> bool {
         (self.session, self.number) == (other.session, other.number)
@@ -70,15 +116,6 @@ pub enum Recall {
 /// last number of one reply or of a page.
 pub type Shed = Vec<(u64, (u64, u64))>;
 
-/// What a range drops when its replies are too large. That decides whether later entries run, so an entry must always be
-/// applied in the way of the release that logged it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shedding {
-    OldestReplies,
-    /// As earlier releases did.
-    WholeSessions,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Session {
     id: u64,
@@ -97,6 +134,10 @@ fn sorted<'a, D: Deserializer<'a>>(from: D) -> Result<VecDeque<(u64, Reply)>, D:
 }
 
 impl Session {
+    fn new(id: u64, floor: u64) -> Self {
+        Self { id, floor, highest: 0, replies: VecDeque::with_capacity(1) }
+    }
+
     /// How many replies have this number or a lower one.
     fn count_through(&self, number: u64) -> usize {
         self.replies.partition_point(|(other, _)| *other <= number)
@@ -117,8 +158,9 @@ impl Session {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sessions {
+    /// The one that was used last comes last.
     sessions: Vec<Session>,
-    /// The floor of every session that is not listed.
+    /// The least floor of every session that is not listed.
     floor: u64,
     /// The [`cost`] of the replies that are in memory.
     reply_bytes: usize,
@@ -177,7 +219,7 @@ impl Floors {
     /// Takes in another copy's.
     pub fn raise(&mut self, other: &Self) {
         self.others = self.others.max(other.others);
-        for (&id, &floor) in other.sessions.iter().take(MAX_SESSIONS) {
+        for (&id, &floor) in other.sessions.iter().take(MAX_LISTED) {
             self.sessions.entry(id).and_modify(|own| *own = floor.max(*own)).or_insert(floor);
         }
     }
@@ -235,22 +277,37 @@ fn measure(reply: &Reply) -> usize {
 }
 
 impl Sessions {
+    pub const NONE: &Self = &Self { sessions: Vec::new(), floor: 0, reply_bytes: 0, pages: Vec::new() };
+
     pub fn ids(&self) -> impl Iterator<Item = u64> {
         self.sessions.iter().map(|session| session.id)
     }
 
-    /// That of every session that is not listed.
+    /// The highest of any session that is not listed.
     pub fn floor(&self) -> u64 {
-        self.floor
+        self.sessions
+            .iter()
+            .filter(|it| it.id == owners_floor(it.id))
+            .fold(self.floor, |most, it| most.max(it.floor))
+    }
+
+    #[inline]
+    fn find(&self, id: u64) -> Option<&Session> {
+        self.sessions.iter().rfind(|session| session.id == id)
+    }
+
+    fn floor_if_unlisted(&self, id: u64) -> u64 {
+        self.find(owners_floor(id)).map_or(self.floor, |owners| owners.floor.max(self.floor))
+    }
+
+    #[inline]
+    fn floor_of(&self, id: u64) -> u64 {
+        self.find(id).map_or_else(|| self.floor_if_unlisted(id), |session| session.floor)
     }
 
     /// The number up to which requests may or may not have been applied, if the ticket's is among them.
     pub fn forgotten(&self, ticket: Ticket) -> Option<u64> {
-        let session = self.sessions.iter().find(|session| session.id == ticket.session);
-        session
-            .map_or(self.floor, |session| session.floor)
-            .checked_sub(1)
-            .filter(|&last| ticket.number <= last)
+        self.floor_of(ticket.session).checked_sub(1).filter(|&last| ticket.number <= last)
     }
 
     /// It reads `rows` only for a number that lies within a page.
@@ -262,7 +319,7 @@ impl Sessions {
         if let Some(through) = self.forgotten(ticket) {
             return Ok(Recall::Forgotten(through));
         }
-        let Some(own) = self.sessions.iter().find(|it| it.id == session && number <= it.highest) else {
+        let Some(own) = self.find(session).filter(|it| number <= it.highest) else {
             return Ok(Recall::New);
         };
         let mut found =
@@ -348,33 +405,13 @@ impl Sessions {
 
     /// The same with no pages, in the form that copies compare and send.
     pub fn whole(&self, rows: &mut dyn Rows) -> Result<Self, DiskError> {
-        Ok(self.gathered(rows)?.0)
-    }
-
-    fn gathered(&self, rows: &mut dyn Rows) -> Result<(Self, Shed), DiskError> {
         let mut whole = Self { pages: Vec::new(), ..self.clone() };
         for page in self.pages.iter().rev() {
             let at = whole.find_or_add(page.session);
             page.read(rows)?.into_iter().rev().for_each(|reply| whole.sessions[at].replies.push_front(reply));
         }
-        let shed = whole.tidy();
-        Ok((whole, shed))
-    }
-
-    /// Must follow each [`record`](Self::record) and [`absorb`](Self::absorb). Only the pages show how much of them is
-    /// settled, and so whether any replies have to go.
-    pub fn fit(&mut self, shedding: Shedding, rows: &mut dyn Rows) -> Result<Shed, DiskError> {
-        let mut shed = Shed::new();
-        if self.may_overflow(0) {
-            (*self, shed) = self.gathered(rows)?;
-            while self.reply_bytes > MAX_REPLY_BYTES {
-                match shedding {
-                    Shedding::OldestReplies => self.shed_oldest_replies(&mut shed),
-                    Shedding::WholeSessions => self.shed_oldest_session(&mut shed),
-                }
-            }
-        }
-        Ok(shed)
+        whole.tidy();
+        Ok(whole)
     }
 
     fn may_overflow(&self, more_bytes: usize) -> bool {
@@ -384,15 +421,15 @@ impl Sessions {
 
     /// Whether recording writes of these sessions, with replies that [`cost`] this much, could make it drop any.
     pub fn may_shed(&self, writes: &[Ticket], reply_bytes: usize) -> bool {
-        let new = || writes.iter().filter(|ticket| self.ids().all(|id| id != ticket.session)).count();
-        let room = MAX_SESSIONS.saturating_sub(self.sessions.len());
+        let new = || writes.iter().filter(|ticket| self.find(ticket.session).is_none()).count();
+        let room = SURE_SESSIONS.saturating_sub(self.sessions.len());
         (reply_bytes > 0 && self.may_overflow(reply_bytes)) || (writes.len() > room && new() > room)
     }
 
     /// Asks for what the next write will need: first the list of sessions, and then, `is_deep`, their replies.
     #[inline]
     pub fn prefetch(&self, is_deep: bool) {
-        let sessions = self.sessions.iter().take(PREFETCHED_SESSIONS);
+        let sessions = self.sessions.iter().rev().take(PREFETCHED_SESSIONS);
         sessions.for_each(|it| if is_deep { prefetch::ends(&it.replies) } else { prefetch::value(it) });
     }
 
@@ -407,33 +444,39 @@ impl Sessions {
 
     /// Copies that differed only below these floors are alike afterwards. A retry of what they forget has an unknown
     /// outcome, and is not applied again.
-    pub fn forget(&mut self, floors: &Floors) {
+    pub fn forget(&mut self, floors: &Floors, shedding: Shedding) {
         self.floor = self.floor.max(floors.others);
+        let mut by_id = BTreeMap::from_iter(self.sessions.drain(..).map(|session| (session.id, session)));
+        // An owner's floor comes before its sessions.
         for (&id, &floor) in floors.sessions.iter().take(MAX_FORGOTTEN) {
-            let at = self.find_or_add(id);
-            let session = &mut self.sessions[at];
-            session.floor = session.floor.max(floor).max(self.floor);
+            let unlisted = by_id.get(&owners_floor(id)).map_or(0, |owners| owners.floor).max(self.floor);
+            let session = by_id.entry(id).or_insert_with(|| Session::new(id, 0));
+            session.floor = session.floor.max(floor).max(unlisted);
             session.highest = session.highest.max(floor.saturating_sub(1));
         }
-        self.sessions.sort_unstable_by_key(|session| session.id);
+        self.sessions = by_id.into_values().collect();
         self.tidy();
+        self.shed_surplus(shedding);
     }
 
     fn find_or_add(&mut self, id: u64) -> usize {
-        self.sessions.iter().position(|session| session.id == id).unwrap_or_else(|| {
+        self.sessions.iter().rposition(|session| session.id == id).unwrap_or_else(|| {
             self.sessions.reserve_exact(1);
-            self.sessions.push(Session {
-                id,
-                floor: self.floor,
-                highest: 0,
-                replies: VecDeque::with_capacity(1),
-            });
+            self.sessions.push(Session::new(id, self.floor_if_unlisted(id)));
             self.sessions.len() - 1
         })
     }
 
     pub fn record(&mut self, ticket: Ticket, reply: Reply) -> Shed {
-        let at = self.find_or_add(ticket.session);
+        self.record_for(Shedding::ByOwner, ticket, reply)
+    }
+
+    pub fn record_for(&mut self, shedding: Shedding, ticket: Ticket, reply: Reply) -> Shed {
+        let (listed, mut at) = (self.sessions.len(), self.find_or_add(ticket.session));
+        if shedding == Shedding::ByOwner {
+            self.sessions[at..].rotate_left(1);
+            at = self.sessions.len() - 1;
+        }
         let session = &mut self.sessions[at];
         // It was worked out before an earlier entry had made the range forget its number.
         let is_forgotten = ticket.number < session.floor;
@@ -450,7 +493,7 @@ impl Sessions {
         if !self.pages.is_empty() {
             self.pages.retain(|page| page.session != session.id || page.numbers.1 >= session.floor);
         }
-        let mut shed = if self.sessions.len() > MAX_SESSIONS { self.tidy() } else { Shed::new() };
+        let mut shed = if self.sessions.len() > listed { self.shed_surplus(shedding) } else { Shed::new() };
         if is_forgotten {
             shed.push((ticket.session, (ticket.number, ticket.number)));
         }
@@ -458,7 +501,7 @@ impl Sessions {
     }
 
     /// Takes in those of a range that merges into this one. What either has forgotten stays so.
-    pub fn absorb(&mut self, other: &Sessions) {
+    pub fn absorb(&mut self, other: &Sessions, shedding: Shedding) {
         for theirs in &other.sessions {
             let at = self.find_or_add(theirs.id);
             let own = &mut self.sessions[at];
@@ -466,16 +509,16 @@ impl Sessions {
             own.replies.extend(theirs.replies.iter().cloned());
         }
         for own in &mut self.sessions {
-            let theirs = other.sessions.iter().find(|theirs| theirs.id == own.id);
-            own.floor = own.floor.max(theirs.map_or(other.floor, |theirs| theirs.floor));
+            own.floor = own.floor.max(other.floor_of(own.id));
         }
         self.floor = self.floor.max(other.floor);
         self.pages.extend_from_slice(&other.pages);
         self.tidy();
+        self.shed_surplus(shedding);
     }
 
-    /// Drops what is settled, and then the oldest sessions if there are too many.
-    fn tidy(&mut self) -> Shed {
+    /// Drops what is settled.
+    fn tidy(&mut self) {
         for Session { floor, replies, .. } in &mut self.sessions {
             let mut sorted: Vec<_> = replies.drain(..).rev().filter(|(number, _)| number >= floor).collect();
             sorted.sort_by_key(|(number, _)| *number);
@@ -484,35 +527,5 @@ impl Sessions {
             *replies = sorted.into();
         }
         self.reply_bytes = self.sessions.iter().map(Session::reply_bytes).sum();
-        let mut shed = Shed::new();
-        while self.sessions.len() > MAX_SESSIONS {
-            self.shed_oldest_session(&mut shed);
-        }
-        shed
-    }
-
-    fn shed_oldest_session(&mut self, shed: &mut Shed) {
-        let oldest = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest);
-        let session = self.sessions.swap_remove(oldest.expect("an overfull range has a session"));
-        self.floor = self.floor.max(session.highest.saturating_add(1)).max(session.floor);
-        self.reply_bytes -= session.reply_bytes();
-        let paged = self.pages.extract_if(.., |page| page.session == session.id).map(|page| page.numbers);
-        let numbers = session.replies.iter().map(|&(number, _)| (number, number)).chain(paged);
-        shed.extend(numbers.map(|numbers| (session.id, numbers)));
-    }
-
-    fn shed_oldest_replies(&mut self, shed: &mut Shed) {
-        while let Some(oldest) =
-            self.sessions.iter_mut().filter(|it| !it.replies.is_empty()).min_by_key(|it| it.replies[0].0)
-            && let Some((number, reply)) = oldest.replies.pop_front_if(|(_, reply)| {
-                self.reply_bytes > MAX_REPLY_BYTES.min(REPLY_BYTES_AFTER_SHEDDING + cost(reply))
-            })
-        {
-            oldest.floor = number.saturating_add(1);
-            // A copy that restarts has only this to tell it which writes it may have run and forgotten.
-            self.floor = self.floor.max(oldest.floor);
-            self.reply_bytes -= cost(&reply);
-            shed.push((oldest.id, (number, number)));
-        }
     }
 }

@@ -2,8 +2,8 @@
 
 use countersign_types::command::{Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
-use countersign_types::sessions::{Page, Recall, Sessions, Shed, Shedding, Ticket};
-use countersign_types::{Bytes, Span, codec};
+use countersign_types::sessions::{Page, Recall, Sessions, Shed, Shedding, Ticket, session_of};
+use countersign_types::{Bytes, ProcessId, Span, codec};
 
 const MAX_SESSIONS: u64 = 256;
 
@@ -26,11 +26,11 @@ fn recall(sessions: &Sessions, ticket: Ticket) -> Recall {
 
 /// Records a reply as a copy does.
 fn remember(sessions: &mut Sessions, ticket: Ticket, reply: Reply, pages: &mut Pages) -> Shed {
-    [sessions.record(ticket, reply), sessions.fit(Shedding::OldestReplies, pages).unwrap()].concat()
+    [sessions.record(ticket, reply), sessions.fit(Shedding::ByOwner, pages).unwrap()].concat()
 }
 
 fn ticket(session: u64, number: u64, floor: u64) -> Ticket {
-    Ticket { session, number, floor }
+    Ticket { session: session_of(ProcessId(1), session + 1), number, floor }
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn copies_that_differ_are_alike_once_they_forget_what_either_knew() {
     floors.raise(&other.ceilings());
     for sessions in [&mut one, &mut other] {
         sessions.record(ticket(2, 12, 0), Reply::Aborted);
-        sessions.forget(&floors);
+        sessions.forget(&floors, Shedding::ByOwner);
     }
     assert_eq!(one, other);
     assert_eq!(recall(&other, ticket(1, 30, 0)), Recall::Forgotten(30));
@@ -83,7 +83,7 @@ fn a_merged_range_takes_no_write_of_either_half_for_new() {
     for session in 0..=MAX_SESSIONS {
         upper.record(ticket(session, 100 + session, 0), Reply::One(Value::Ok));
     }
-    lower.absorb(&upper);
+    lower.absorb(&upper, Shedding::ByOwner);
     assert!(matches!(recall(&lower, ticket(0, 100, 0)), Recall::Forgotten(_)));
     assert_eq!(recall(&lower, ticket(7, 107, 0)), Recall::Applied(Reply::One(Value::Ok)));
     assert_eq!(recall(&lower, ticket(7, 901, 0)), Recall::Applied(Reply::Aborted));
@@ -159,7 +159,7 @@ fn the_latest_reply_with_a_number_is_the_one_that_is_recalled_and_compared_howev
 fn replies_that_an_earlier_release_stored_out_of_order_are_recalled() {
     let reply = |number: u64| Reply::One(Value::Integer(number as i64));
     let replies = Vec::from([9, 3, 7, 5].map(|number| (number, reply(number))));
-    let stored = codec::encode(&(vec![(1_u64, 0_u64, 9_u64, replies)], 0_u64, 0_usize));
+    let stored = codec::encode(&(vec![(ticket(1, 0, 0).session, 0_u64, 9_u64, replies)], 0_u64, 0_usize));
     let sessions = codec::decode(&stored).unwrap();
     for number in [3, 5, 7, 9] {
         assert_eq!(recall(&sessions, ticket(1, number, 0)), Recall::Applied(reply(number)));
@@ -174,4 +174,43 @@ fn the_floor_of_unlisted_sessions_lies_above_every_reply_that_was_dropped() {
         remember(&mut sessions, ticket(1, number, 0), large.clone(), &mut Pages::default())
     });
     assert_eq!(shed.map(|(_, (_, last))| last + 1).max(), Some(sessions.floor()));
+}
+
+#[test]
+fn one_members_sessions_and_replies_push_out_none_of_a_routers_whatever_their_numbers() {
+    let large = Reply::One(Value::Bytes(vec![0; 1 << 16].into()));
+    for number in [0, u64::MAX / 2] {
+        let mut sessions = Sessions::default();
+        (0..16).for_each(|thread| _ = sessions.record(ticket(thread, 100, 0), large.clone()));
+        for session in 1..1_000 {
+            let other =
+                Ticket { session: session_of(ProcessId(2), session), number: number + session, floor: 0 };
+            remember(&mut sessions, other, large.clone(), &mut Pages::default());
+        }
+        assert!(
+            (0..16).all(|thread| recall(&sessions, ticket(thread, 100, 0)) == Recall::Applied(large.clone()))
+        );
+        assert_eq!(recall(&sessions, ticket(16, 0, 0)), Recall::New);
+    }
+}
+
+#[test]
+fn a_session_that_is_in_use_outlasts_those_of_its_owner_with_higher_numbers() {
+    let mut sessions = Sessions::default();
+    for step in 1..1_000 {
+        sessions.record(ticket(0, step, step), Reply::Aborted);
+        sessions.record(ticket(step, 1 << 50, 0), Reply::Aborted);
+        assert_eq!(recall(&sessions, ticket(0, step, 0)), Recall::Applied(Reply::Aborted));
+    }
+}
+
+#[test]
+fn the_entries_of_earlier_releases_still_drop_the_session_with_the_lowest_numbers_for_all() {
+    let mut sessions = Sessions::default();
+    for session in 0..=MAX_SESSIONS {
+        let write = Ticket { session: session + 1, number: 1_000 - session, floor: 0 };
+        sessions.record_for(Shedding::OldestReplies, write, Reply::Aborted);
+    }
+    assert!(sessions.ids().eq(1..=MAX_SESSIONS));
+    assert_eq!(recall(&sessions, ticket(0, 0, 0)), Recall::Forgotten(1_000 - MAX_SESSIONS));
 }

@@ -10,13 +10,15 @@ use countersign_raft::Environment;
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Queue};
+use countersign_types::feed::Beat;
 use countersign_types::seal::Key;
-use countersign_types::sessions::Ticket;
+use countersign_types::sessions::{Ticket, is_session_of};
 use countersign_types::wire::client::{Outcome, Request, Response, Wanted};
 use countersign_types::wire::write::{InPlace, Sealed, SealedWrite, WriteRequest};
 use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_REQUEST_MEMORY_BYTES, Packed};
 use countersign_types::{Bytes, Peer, RangeId, Role, codec};
 
+use crate::env::Env;
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::plain_reads::PlainReads;
@@ -24,7 +26,7 @@ use crate::range::call::Call;
 use crate::range::purge::Listed;
 use crate::range::query::{Query, Read, SlowRead};
 use crate::range::writes::Attempt;
-use crate::range::{evaluate, owed};
+use crate::range::{evaluate, owed, stamps};
 use crate::replica::leader::Served;
 use crate::replica::prefetch::Use;
 use crate::replica::turn::Done;
@@ -79,6 +81,17 @@ fn unless_failed<T: Default>(result: Result<T, DiskError>, executor: &mut Execut
     result.map_err(|error| _ = executor.fault.get_or_insert(error)).unwrap_or_default()
 }
 
+/// The refusal of a request in another member's session.
+#[inline]
+fn foreign(from: Peer, session: u64) -> Option<&'static str> {
+    (!is_session_of(from.id, session)).then_some("the session is not this key's")
+}
+
+/// The latest beat to which this reader may bring a range.
+fn begun_for(reader: Peer, env: &Env) -> Beat {
+    if env.chain.charter().feeders.contains(&reader.id) { env.local.beats.open() } else { 0 }
+}
+
 fn is_unproved(Executor { env, replicas, .. }: &Executor, call: &Call) -> bool {
     replicas
         .state(env.chain.map().route(call.command.route()))
@@ -126,8 +139,8 @@ impl Server {
         key: &Key,
         Request { number, range, reply_room, after, wanted, command }: Request,
     ) {
-        let refusal = || command.writes().then(|| "a write must be sealed".into());
-        if let Some(reason) = kv::check(&command).err().or_else(refusal) {
+        let refusal = command.writes().then_some("a write must be sealed").or(foreign(from, session));
+        if let Some(reason) = kv::check(&command).err().or(refusal.map(Into::into)) {
             return executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
         }
         if executor.env.role(from.id) != Some(Role::Router) {
@@ -184,6 +197,7 @@ impl Server {
                     true => (!may_write && command.changes_data()).then_some("this key may only read"),
                     false => Some("only a write is sealed"),
                 };
+                let refusal = refusal.or(foreign(from, ticket.session));
                 if let Some(reason) = kv::check(&command).err().or(refusal.map(Into::into)) {
                     executor.services.outgoing.respond(from, ticket.number, Outcome::Invalid(reason));
                     continue;
@@ -192,8 +206,11 @@ impl Server {
                 let wanted = passed_over.map_or(Wanted::Agreed, Wanted::AgreedWithout);
                 let mut call = Call::new(from, ticket, reply_room, wanted, command, &executor.env.budgets);
                 let (tags, bytes) = (write.tags[..].into(), writes.share(write.bytes));
-                (call.sealed, call.former, call.stamp) =
-                    (Some(SealedWrite { charter: write.charter, tags, bytes }), former, stamp);
+                call.sealed = Some(SealedWrite { charter: write.charter, tags, bytes });
+                (call.is_readers, call.former, call.stamp) = match may_write {
+                    true => (false, former, Some(stamps::routers(stamp))),
+                    false => (true, None, Some(stamps::readers(stamp, begun_for(from, &executor.env)))),
+                };
                 self.submit(executor, range, call);
             }
         }

@@ -5,7 +5,7 @@
 
 use countersign_types::command::Route;
 use countersign_types::seal::{Confirmations, Key, disclaimed_spans};
-use countersign_types::sessions::NUMBER_LEAD_US;
+use countersign_types::sessions::{last_floor, last_number};
 use countersign_types::wire::client::Outcome;
 use countersign_types::{Failure, Millis, Now, ProcessId};
 
@@ -26,11 +26,14 @@ impl Router {
         through: u64,
         disclaimers: &Confirmations,
     ) {
-        if through < number || through > now.unix_ms.saturating_mul(1_000).saturating_add(NUMBER_LEAD_US) {
+        if through < number || through >= last_number(self.chain.charter().number) {
             return self.handle_refusal(now, leader, number, Outcome::Interrupted);
         }
-        self.skip_past(now, through);
-        let is_disclaimed = self.is_disclaimed(now, leader, number, disclaimers);
+        let is_disclaimed = self.is_disclaimed(now, leader, (number, through), disclaimers);
+        // Only a stolen key leaves a higher floor. On its own word, a leader could use up all the numbers.
+        if is_disclaimed || through < last_floor(self.chain.charter().number) {
+            self.table.skip_past(through);
+        }
         let Some(pending) = self.table.get_mut(number) else { return };
         if !is_disclaimed {
             pending.doubt(leader);
@@ -45,7 +48,13 @@ impl Router {
     }
 
     /// A disclaimer counts if its copy has known which writes it has run since before this one was made.
-    fn is_disclaimed(&mut self, now: Now, leader: ProcessId, number: u64, tags: &Confirmations) -> bool {
+    fn is_disclaimed(
+        &mut self,
+        now: Now,
+        leader: ProcessId,
+        (number, through): (u64, u64),
+        tags: &Confirmations,
+    ) -> bool {
         let Some(pending) = self.table.get(number) else { return false };
         // No clock decides whether an honest range runs a write twice.
         let (at, age_ms) = (pending.command.key(), now.steady_ms - pending.submitted_ms);
@@ -54,7 +63,7 @@ impl Router {
         let voters = map.voters(map.route(Route::At(at)));
         let has_disclaimed = |&node: &ProcessId| {
             let is_given = |key: Key, span_ms| {
-                tags.contains(&(node, key.disclaimer((self.session, number), at, span_ms)))
+                tags.contains(&(node, key.disclaimer((self.session, number), through, at, span_ms)))
             };
             let mut spans = disclaimed_spans().take_while(|&span_ms| span_ms >= sure_for_ms);
             self.keys

@@ -14,7 +14,7 @@ use countersign_types::wire::client::{ClientMessage, Outcome, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{
-    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
+    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, sessions,
 };
 
 use crate::cuts::CutMail;
@@ -64,8 +64,6 @@ pub struct Router {
     pub(crate) share: Share,
     pub(crate) patience_ms: Millis,
     pub(crate) table: Table,
-    /// How far its numbers are ahead of the steady clock. It only grows, by the date or by a range's word.
-    number_lead_us: u64,
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
     pub(crate) leases: Leases,
@@ -119,17 +117,16 @@ impl Router {
     }
 
     fn new(chain: Log, share: Share, seed: u64, now: Now) -> Self {
-        // Every entry names its session, and 56 bits take two bytes fewer there than 64.
-        let Hash([a, b, c, d, e, f, g, ..]) = Hash::of("session", &(seed, chain.identity().id, now.unix_ms));
+        let Hash(drawn) = Hash::of("session", &(seed, chain.identity().id, now.unix_ms));
+        let session = sessions::session_of(chain.identity().id, u64::from_le_bytes(drawn.as_chunks().0[0]));
         let mut router = Self {
             own_key: Key::between(chain.identity(), &chain.identity().key.public()),
             challenges: 0,
             chain,
             share,
-            session: u64::from_le_bytes([a, b, c, d, e, f, g, 0]),
+            session,
             patience_ms: DEADLINE_MS,
-            table: Table::starting_at(now.unix_ms * 1_000),
-            number_lead_us: 0,
+            table: Table::starting_at(sessions::number_at(now.unix_ms)),
             links: Links::default(),
             leaders: Leaders::default(),
             leases: Leases::default(),
@@ -369,13 +366,6 @@ impl Router {
         }
     }
 
-    /// Makes later numbers greater than this, and has them go on from there at the clock's pace.
-    pub(crate) fn skip_past(&mut self, now: Now, number: u64) {
-        let steady_us = now.steady_ms * 1_000;
-        self.number_lead_us = self.number_lead_us.max(number.saturating_sub(steady_us));
-        self.table.skip_past(steady_us + self.number_lead_us);
-    }
-
     pub(crate) fn is_node(&self, id: ProcessId) -> bool {
         self.chain.charter().role(id) == Some(Role::Node)
     }
@@ -464,9 +454,9 @@ impl Machine for Router {
             self.hints.clear();
             self.leases.forget_settled(self.table.floor());
         }
-        // A range that is short of room forgets the session with the lowest numbers, which must be one that has ended.
+        // So it stays above the ended sessions of its key, and seldom has a write renumbered.
         if self.ticks.is_multiple_of(NUMBER_TICKS) {
-            self.skip_past(now, now.unix_ms.saturating_mul(1_000));
+            self.table.skip_past(sessions::number_at(now.unix_ms));
         }
         for node in self.links.nodes() {
             match self.links.tick(node, self.ticks) {

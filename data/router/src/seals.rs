@@ -7,7 +7,7 @@ use countersign_types::encoded::EncodedReply;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::Confirmations;
 use countersign_types::wire::client::{Outcome, Stamped, Wanted};
-use countersign_types::{Now, ProcessId};
+use countersign_types::{Now, ProcessId, feed};
 
 use crate::Router;
 use crate::limits::{EXTRA_TAGS, KEPT_CHALLENGES, MAX_HOPS};
@@ -50,7 +50,10 @@ impl Router {
                 false => attempts.any(|read| plain(read) == *tag).then(Default::default),
             };
             if let Some(stamp) = shown {
-                self.stamp = self.stamp.max(stamp);
+                // A stolen key could leave a range with any stamp under earlier releases, and no range would take that one.
+                if stamp.beat <= feed::last_beat(charter.number) {
+                    self.stamp = self.stamp.max(stamp);
+                }
                 self.links[node].refresh();
                 lacking -= 1
             } else {

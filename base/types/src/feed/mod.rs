@@ -16,6 +16,12 @@ use crate::{Bytes, Charter, ClusterId, Hash, RangeId, Role, Signable, Signed, Sp
 /// A beat's number. Numbers grow, but a feeder that starts again may skip some.
 pub type Beat = u64;
 
+/// Each amendment allows 2^32 more beats. So a stolen key cannot use up the numbers of the feeder that replaces it.
+#[inline]
+pub fn last_beat(charter: u32) -> Beat {
+    Beat::from(charter) << u32::BITS | Beat::from(u32::MAX)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     /// The record comes in this beat or a later one.
@@ -31,6 +37,18 @@ impl Stamp {
 
     pub fn end_of(beat: Beat) -> Self {
         Self { beat, count: u64::MAX }
+    }
+
+    /// What counts of it in a seal. No beat has so many writes, and a higher count could leave later ones none of their own.
+    #[inline]
+    pub fn bounded(self) -> Self {
+        Self { count: self.count.min(u64::MAX / 2), ..self }
+    }
+
+    /// Whether a write may follow it under the charter with this number.
+    #[inline]
+    pub fn is_possible(self, charter: u32) -> bool {
+        self.beat <= last_beat(charter) && self == self.bounded()
     }
 
     /// For a write that follows both.
@@ -143,11 +161,10 @@ impl Signable for Begun {
 pub type Pulse = Signed<Begun>;
 
 impl Pulse {
-    /// Each amendment allows 2^32 more beats. So a stolen key cannot use up the numbers of the feeder that replaces it.
     #[must_use]
     pub fn is_genuine(&self, cluster: &ClusterId, charter: &Charter) -> bool {
         self.value.charter <= charter.number
-            && self.value.beat >> u32::BITS <= self.value.charter.into()
+            && self.value.beat <= last_beat(self.value.charter)
             && charter.member(self.signer).is_some_and(|it| it.role == Role::Reader)
             && self.was_ever_authentic(cluster, charter)
     }

@@ -257,7 +257,24 @@ impl Summary {
     /// For the entry that has just been applied. Only earlier releases logged entries outside the chain.
     #[inline]
     pub fn shedding(&self) -> Shedding {
-        if self.chain == UNCHAINED { Shedding::WholeSessions } else { Shedding::OldestReplies }
+        match self.meaning {
+            Meaning::FIRST if self.chain == UNCHAINED => Shedding::WholeSessions,
+            Meaning::FIRST => Shedding::OldestReplies,
+            _ => Shedding::ByOwner,
+        }
+    }
+
+    /// The sessions that count for an entry of this meaning. Those of the first had no owners, so any key could have set their
+    /// floors. Their routers have stopped for the upgrade, and no later entry can name one.
+    #[inline]
+    pub fn sessions_for(&self, meaning: Meaning) -> &Sessions {
+        if self.meaning == Meaning::FIRST && meaning > self.meaning { Sessions::NONE } else { &self.sessions }
+    }
+
+    pub fn raise_meaning(&mut self, meaning: Meaning) {
+        if meaning > self.meaning {
+            (self.sessions, self.meaning) = (self.sessions_for(meaning).clone(), meaning);
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use super::MAX_REQUEST_MEMORY_BYTES;
 use super::replica::Meaning;
 use crate::codec::{self, Append, DecodeError};
 use crate::command::Command;
-use crate::feed::Stamp;
+use crate::feed::{Beat, Stamp};
 use crate::seal::Tag;
 use crate::sessions::Ticket;
 use crate::{Bytes, Millis, ProcessId, RangeId, Span};
@@ -116,6 +116,9 @@ pub enum Decision {
     Piece(Box<Span>),
     /// The same, but the part ends between two tags, and everything up to there is deleted.
     Tags(Box<Span>),
+    /// A reader's key has sealed it, so only its command counts. That may run twice, and the range keeps no session for it.
+    /// Its stamp follows the start of this beat, unless the seal names an earlier one.
+    ForReader(Beat),
 }
 
 /// Stands for a copy's result. The leader's is in the entry, and a follower gives a confirmation only if its own is equal.

@@ -142,7 +142,7 @@ pub struct Ahead {
     /// As they will be once these are applied.
     pub marks: Marks,
     /// By which the last job was judged.
-    meaning: Meaning,
+    pub meaning: Meaning,
     /// The entries that raise it, oldest first.
     raises: Vec<(Index, Meaning)>,
     outcomes: VecDeque<(Term, Outcome)>,

@@ -7,7 +7,6 @@ use countersign_types::command::Reply;
 use countersign_types::feed::Stamp;
 use countersign_types::order::Seat;
 use countersign_types::seal::Confirmations;
-use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::Matched;
 use countersign_types::{Millis, Peer, ProcessId, prefetch};
@@ -27,8 +26,8 @@ struct Held {
     to: Peer,
     session: u64,
     number: u64,
-    /// `None` for a forgotten write, whose confirmations are disclaimers.
-    reply: Option<Reply>,
+    /// For a forgotten write, the number through which the range has forgotten all. Its confirmations are disclaimers.
+    reply: Result<Reply, u64>,
     since: Millis,
     bytes: usize,
     confirmations: Confirmations,
@@ -79,7 +78,7 @@ impl Answers {
         &mut self,
         (index, stamp): (Index, Stamp),
         call: &Call,
-        reply: impl Into<Option<Reply>>,
+        reply: Result<Reply, u64>,
         bytes: usize,
         env: &Env,
     ) {
@@ -89,7 +88,7 @@ impl Answers {
             to: call.from,
             session,
             number,
-            reply: reply.into(),
+            reply,
             since: env.now(),
             bytes,
             confirmations: Confirmations::new(),
@@ -179,8 +178,8 @@ impl Answers {
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
         {
-            if self.held[at].reply.is_none() {
-                at += usize::from(!self.release_forgotten(at, copy, env, outgoing));
+            if let Err(through) = self.held[at].reply {
+                at += usize::from(!self.release_forgotten((at, through), copy, env, outgoing));
                 out.need(Duty::TickLater);
                 continue;
             }
@@ -208,14 +207,19 @@ impl Answers {
 
     /// Returns whether a quorum has had its say.
     #[cold]
-    fn release_forgotten(&mut self, at: usize, copy: &State, env: &Env, outgoing: &mut Outgoing) -> bool {
+    fn release_forgotten(
+        &mut self,
+        (at, through): (usize, u64),
+        copy: &State,
+        env: &Env,
+        outgoing: &mut Outgoing,
+    ) -> bool {
         let has_spoken =
             |node| self.matches.iter().any(|it| it.seat.node == node && it.through >= self.held[at].index);
         if !copy.latest().is_quorum(|node| node == env.me || has_spoken(node)) {
             return false;
         }
-        let Held { to, session, number, confirmations, .. } = self.take(at);
-        let through = copy.forgotten(Ticket { session, number, floor: 0 }).unwrap_or(number);
+        let Held { to, number, confirmations, .. } = self.take(at);
         outgoing.respond(to, number, Outcome::Disclaimed(through, confirmations));
         true
     }

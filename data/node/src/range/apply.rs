@@ -71,7 +71,7 @@ impl State {
             }
             env.budgets
                 .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
-            summary.meaning = self.ahead.pop_meaning(position.index).unwrap_or(summary.meaning);
+            self.ahead.pop_meaning(position.index).into_iter().for_each(|it| summary.raise_meaning(it));
             outcome.change_marks(&mut summary.marks);
             if outcome.is_change() {
                 summary.changed = summary.chain;
@@ -182,7 +182,7 @@ fn remember(
     {
         summary.closed = kv::restore::within(&summary.shape.span, closed);
     }
-    shed.note(ticket, summary.sessions.record(ticket, reply), env.now());
+    shed.note(ticket, summary.sessions.record_for(summary.shedding(), ticket, reply), env.now());
     shed.note(ticket, summary.sessions.fit(summary.shedding(), store)?, env.now());
     Ok(())
 }

@@ -24,6 +24,8 @@ pub struct Call {
     pub sealed: Option<SealedWrite>,
     pub former: Option<(u64, u64)>,
     pub stamp: Option<countersign_types::feed::Stamp>,
+    /// For a write: its key may only read.
+    pub is_readers: bool,
     pub class: Class,
     /// It has counted towards its range's load.
     pub is_counted: bool,
@@ -66,6 +68,7 @@ impl Call {
             sealed: None,
             former: None,
             stamp: None,
+            is_readers: false,
             class,
             is_counted: false,
             is_fetched: false,

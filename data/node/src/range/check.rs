@@ -130,7 +130,7 @@ impl Checker {
                     }
                     // An earlier entry may make the range forget the write, and its leader may have applied that first.
                     Entered::Disclaim(write)
-                        if copy.applied() + 1 < index && copy.forgotten(write.ticket).is_none() =>
+                        if copy.applied() + 1 < index && !seals::has_forgotten(copy, write.ticket) =>
                     {
                         self.waits_for = copy.applied() + 1;
                         break;
@@ -146,6 +146,11 @@ impl Checker {
                     _ => Outcome::Nothing,
                 },
                 Payload::Work(_) if meaning > kv::MEANING => return Err(too_new(copy, index)),
+                // Only an earlier release took such a write, and its range has since dropped the session.
+                Payload::Work(work) if meaning > kv::FIRST_MEANING && work.is_unowned() => {
+                    self.matched_after = index;
+                    Outcome::Nothing
+                }
                 // The rows that it would read are newer than the entry.
                 Payload::Work(work) if index <= copy.consistent_at => {
                     (self.matched_after, copy.is_unchecked) = (index, true);
@@ -162,7 +167,8 @@ impl Checker {
                 }
                 // Its leader went by all that it had applied, which may be more than this copy knows to be committed.
                 Payload::Work(Work { former: former @ Some(_), ticket: Some(ticket), .. })
-                    if copy.applied() + 1 < index && !seals::is_rid_of(former, ticket, &copy.summary) =>
+                    if copy.applied() + 1 < index
+                        && !seals::is_rid_of(former, ticket, (&copy.summary, meaning)) =>
                 {
                     self.waits_for = copy.applied() + 1;
                     break;
@@ -222,7 +228,9 @@ impl Checker {
                         self.confirmations.extend(
                             seals::confirmation(work, reply, env).map(|tag| spell_confirmation(index, tag)),
                         );
-                        if work.ticket.is_some() && env.local.beats.pulse.is_some() {
+                        if (work.ticket.is_some() || work.readers_ticket.is_some())
+                            && env.local.beats.pulse.is_some()
+                        {
                             self.unstamped.push((index, work.sender, fed.stamp.max(copy.newest_stamp())));
                         }
                     }
@@ -352,12 +360,14 @@ pub fn work_out(
 ) -> Result<Option<Reply>, DiskError> {
     // A write that may have run already must not run again, whatever the leader remembers.
     if let Some(ticket) = ticket {
-        match summary.sessions.recall(ticket, newest)? {
+        match summary.sessions_for(work.meaning).recall(ticket, newest)? {
             Recall::Forgotten(_) => return Ok(None),
             _ if ticket.number < newest.0.floor(ticket) => return Ok(None),
             Recall::Applied(reply) => return Ok(Some(reply)),
             Recall::New if let Some(reply) = newest.0.recall(ticket) => return Ok(Some(reply.clone())),
-            Recall::New if !seals::is_rid_of(work.former, ticket, summary) => return Ok(None),
+            Recall::New if !seals::is_rid_of(work.former, ticket, (summary, work.meaning)) => {
+                return Ok(None);
+            }
             Recall::New => {}
         }
     }

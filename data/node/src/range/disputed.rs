@@ -11,7 +11,7 @@ use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
 use countersign_types::dispute::{
     Beginning, Dispute, DisputeStep, GivenUp, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement,
 };
-use countersign_types::sessions::{Floors, NUMBER_LEAD_US};
+use countersign_types::sessions::{Floors, last_floor};
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Span};
 
@@ -53,28 +53,21 @@ pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'stati
     if is_endorsed { Ok(()) } else { Err("the settlement lacks its operators' signatures") }
 }
 
-/// The number that routers will have reached this much later.
-fn number_in(lead_us: u64, env: &Env) -> u64 {
-    env.clock.unix_ms.max(env.chain.map().time_ms()).saturating_mul(1_000).saturating_add(lead_us)
-}
-
-/// A range that forgot numbers which no router will skip past would take no write again.
+/// A range that forgot all numbers would take no write again.
 pub fn may_forget(floors: &Floors, env: &Env) -> bool {
-    floors.are_within(number_in(NUMBER_LEAD_US / 2, env))
+    floors.are_within(last_floor(env.chain.charter().number))
 }
 
-/// For a leader. A follower may have listed any floors, and another's date may be years behind.
+/// For a leader. A follower may have listed any floors.
 pub fn forgettable(mut floors: Floors, env: &Env) -> Floors {
-    floors.limit(number_in(NUMBER_LEAD_US / 4, env));
+    floors.limit(last_floor(env.chain.charter().number));
     floors
 }
 
 /// Returns the rows that a settlement has decided, which the caller must write.
-pub fn apply(
-    step: &DisputeStep,
-    Summary { applied, disputes, shape, sessions, history, .. }: &mut Summary,
-    out: &mut Actions,
-) -> Vec<Ruling> {
+pub fn apply(step: &DisputeStep, summary: &mut Summary, out: &mut Actions) -> Vec<Ruling> {
+    let shedding = summary.shedding();
+    let Summary { applied, disputes, shape, sessions, history, .. } = summary;
     let mut open = |opened: &mut dyn Iterator<Item = Dispute>| {
         for dispute in opened.take(2 * MAX_DISPUTES).filter(|it| is_within(&shape.span, &it.row)) {
             if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
@@ -92,7 +85,7 @@ pub fn apply(
                 .map(|row| Dispute { row: row.clone(), since: Beginning::at(shape.range, *applied) }),
         ),
         DisputeStep::Forget(floors) => {
-            sessions.forget(floors);
+            sessions.forget(floors, shedding);
             history.forgot_below = history.forgot_below.max(floors.highest());
             Vec::new()
         }

@@ -125,7 +125,8 @@ pub fn merge(
     let Summary {
         shape: upper_shape,
         clock: upper_clock,
-        sessions,
+        sessions: _,
+        meaning,
         surveyed_bytes,
         written_bytes,
         disputes,
@@ -138,7 +139,6 @@ pub fn merge(
         stamp,
         overruled,
         // These are about the upper range's log, which ends.
-        meaning: _,
         applied: _,
         chain: _,
         changed: _,
@@ -151,7 +151,9 @@ pub fn merge(
     // No entry after the step has been worked out yet.
     summary.marks = summary.marks.joined(marks);
     (summary.changed, ahead.marks, ahead.is_still) = (summary.chain, summary.marks.clone(), false);
-    summary.sessions.absorb(sessions);
+    summary.raise_meaning(*meaning);
+    ahead.meaning = summary.meaning;
+    summary.sessions.absorb(upper.sessions_for(summary.meaning), summary.shedding());
     summary.sessions.fit(summary.shedding(), store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(*forgot_below);
     *shed = ShedWrites::unknown(summary, env.now());
@@ -230,7 +232,7 @@ pub fn rebuild(
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {
         let State {
-            summary: Summary { sessions, history, disputes, closed, resolved, .. },
+            summary: Summary { history, disputes, closed, resolved, .. },
             // `origin` says whether these cast doubt on the copy.
             is_unchecked: _,
             accused_at: _,
@@ -246,7 +248,9 @@ pub fn rebuild(
             upgraded_at_ms: _,
             pace: _,
         } = source;
-        summary.sessions.absorb(&sessions.whole(store)?);
+        summary
+            .sessions
+            .absorb(&source.summary.sessions_for(summary.meaning).whole(store)?, summary.shedding());
         summary.sessions.fit(summary.shedding(), store)?;
         summary.history.forgot_below = summary.history.forgot_below.max(history.forgot_below);
         summary.disputes.extend(disputed::within(&span, disputes));

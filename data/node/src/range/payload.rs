@@ -6,13 +6,15 @@ use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::feed::Stamp;
 use countersign_types::seal::Seal;
-use countersign_types::sessions::Ticket;
+use countersign_types::sessions::{self, Ticket};
 use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::raft::opens_after;
 use countersign_types::wire::replica::{Action, Job, Meaning, Purge, Run, Written};
 use countersign_types::wire::write::{Claim, Decision, InPlace, Logged, SealedWrite};
 use countersign_types::{Bytes, ProcessId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::stamps;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every entry is the large one")]
 pub enum Payload {
@@ -23,8 +25,10 @@ pub enum Payload {
 /// What every copy works out for itself.
 pub struct Work {
     pub job: Job,
-    /// `None` for a read, and for the range's own upkeep.
+    /// `None` for a read, a reader's write and the range's own upkeep.
     pub ticket: Option<Ticket>,
+    /// It serves only for the confirmation.
+    pub readers_ticket: Option<Box<Ticket>>,
     /// As the leader states it, until the entry is worked out. Then it is no lower than any earlier entry's.
     pub meaning: Meaning,
     /// As the leader states it. Once the range has had a tick, each copy goes by its own time.
@@ -64,8 +68,14 @@ impl Payload {
         let Logged::<InPlace> { meaning, clock_ms, once_ms, decision, claim, sender, write } =
             codec::decode(bytes)?;
         let sealed = write.open()?;
-        let (ticket, former, stamp, charter) =
-            (Some(sealed.ticket()), sealed.former, sealed.stamp, write.charter);
+        let (mut ticket, former, charter) = (Some(sealed.ticket()), sealed.former, write.charter);
+        let (readers_ticket, stamp) = match decision {
+            Decision::ForReader(beat) => {
+                (ticket.take().map(Box::new), Some(stamps::readers(sealed.stamp, beat)))
+            }
+            _ if meaning == Meaning::FIRST => (None, sealed.stamp),
+            _ => (None, Some(stamps::routers(sealed.stamp))),
+        };
         let job = match (decision, sealed.command) {
             (Decision::Abort, command) => Job::Abort(command),
             (Decision::Piece(piece), Command::Purge { span }) => {
@@ -80,7 +90,19 @@ impl Payload {
             (_, command) => Job::Write(command),
         };
         let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0 };
-        let work = Work { job, ticket, meaning, clock, sender, charter, former, stamp, claim, stated: None };
+        let work = Work {
+            job,
+            ticket,
+            readers_ticket,
+            meaning,
+            clock,
+            sender,
+            charter,
+            former,
+            stamp,
+            claim,
+            stated: None,
+        };
         Ok((Self::Work(work), Some(write)))
     }
 
@@ -117,7 +139,25 @@ impl Work {
         let Seal { sender, charter, former, .. } = seal;
         let stamp = matches!(job, Job::OpenBy(_)).then(Stamp::default);
         let stated = Some((written, seal).into());
-        Self { job, ticket, meaning, clock, sender, charter, former, stamp, claim, stated }
+        Self {
+            job,
+            ticket,
+            readers_ticket: None,
+            meaning,
+            clock,
+            sender,
+            charter,
+            former,
+            stamp,
+            claim,
+            stated,
+        }
+    }
+
+    /// Whether it names a session that is not its sender's, as the writes of earlier releases do.
+    #[inline]
+    pub fn is_unowned(&self) -> bool {
+        self.ticket.is_some_and(|ticket| !sessions::is_session_of(self.sender, ticket.session))
     }
 
     /// The rows that upkeep is about.

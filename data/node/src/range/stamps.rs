@@ -5,7 +5,7 @@
 use countersign_kv::snapshot::List;
 use countersign_kv::taping;
 use countersign_types::command::{Command, Effect, Op, Route};
-use countersign_types::feed::{Change, Stamp, Tape};
+use countersign_types::feed::{Beat, Change, Stamp, Tape};
 use countersign_types::{Bytes, Span, keys};
 
 use crate::env::Env;
@@ -22,6 +22,17 @@ pub struct Fed {
 pub struct Taped {
     pub home: Bytes,
     pub tape: Tape,
+}
+
+/// What a router's write must follow, given the stamp in its seal.
+#[inline]
+pub fn routers(sealed: Option<Stamp>) -> Stamp {
+    sealed.unwrap_or_default().bounded()
+}
+
+/// The same for a reader's, which can at most bring the range to a beat that has `begun`.
+pub fn readers(sealed: Option<Stamp>, begun: Beat) -> Stamp {
+    Stamp::start_of(sealed.unwrap_or_default().beat.min(begun))
 }
 
 /// Where a write that is about to be worked out notes its changes, if the node keeps records.

@@ -138,11 +138,11 @@ impl State {
         self.owns_keys() && route.lies_in(&self.shape().span)
     }
 
-    /// The number that the ticket's router must pass, if the range has forgotten the ticket's. A liar may have left
-    /// made-up sessions far ahead. Routers must pass those too, or only theirs would be dropped.
+    /// The number that the ticket's router must pass, if the range has forgotten the ticket's. No write is renumbered from
+    /// below what a leader has had it forget.
     pub fn forgotten(&self, ticket: Ticket) -> Option<u64> {
-        let Summary { sessions, history, .. } = &self.summary;
-        Some(sessions.forgotten(ticket)?.max(history.forgot_below.saturating_sub(1)))
+        let through = self.summary.sessions_for(countersign_kv::MEANING).forgotten(ticket)?;
+        Some(through.max(self.summary.history.forgot_below.saturating_sub(1)))
     }
 
     pub fn is_checked(&self) -> bool {

@@ -5,7 +5,7 @@ use countersign_raft::Index;
 use countersign_types::command::{Command, Effect, Op, Reply, Route};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::seal::Seal;
-use countersign_types::sessions::Recall;
+use countersign_types::sessions::{Recall, Sessions, Ticket};
 use countersign_types::transaction::TagStep;
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, ForgottenWrite, Job, Run, Written};
@@ -102,7 +102,7 @@ impl Writes {
         out: &mut Actions,
     ) -> Result<Attempt, DiskError> {
         let (ticket, floor) = (call.ticket, copy.ahead.floor(call.ticket));
-        let sessions = &copy.summary.sessions;
+        let sessions = if call.is_readers { Sessions::NONE } else { copy.summary.sessions_for(kv::MEANING) };
         let limits = (call.class, usize::MAX, sessions.newest_page(ticket) <= call.fetched_page);
         let Ok(recall) =
             evaluate::on_newest(&copy.ahead, store, limits, env, |it| sessions.recall(ticket, it))?
@@ -192,11 +192,18 @@ impl Writes {
         if self.is_overloaded(call, key.len(), store, env) {
             return Attempt::Answered(Outcome::Overloaded);
         }
-        let write =
-            ForgottenWrite { sender: call.from.id, ticket: call.ticket, key: Bytes::copy_from_slice(key) };
+        let through = copy.forgotten(call.ticket).expect("the range has forgotten it");
+        let ticket = Ticket { floor: through + 1, ..call.ticket };
+        let write = ForgottenWrite { sender: call.from.id, ticket, key: Bytes::copy_from_slice(key) };
         let (index, bytes) = copy.propose(&Action::Disclaim(write.into()), out);
         copy.note_worked_out(ahead::Outcome::Nothing);
-        self.answers.hold((index, copy.newest_stamp()), call, None, memory::entry_weight(bytes, 0), env);
+        self.answers.hold(
+            (index, copy.newest_stamp()),
+            call,
+            Err(through),
+            memory::entry_weight(bytes, 0),
+            env,
+        );
         env.budgets.charge(call.class, bytes_work(bytes));
         Attempt::Logged
     }
@@ -247,7 +254,11 @@ impl Writes {
         }
         if call.sealed.is_some() {
             out.stats.writes += u64::from(!call.cancels());
-            self.log_write(copy, call, (Decision::Run, reply, effects, records), env, out);
+            let decision = match call.stamp.filter(|_| call.is_readers) {
+                Some(stamp) => Decision::ForReader(stamp.beat),
+                None => Decision::Run,
+            };
+            self.log_write(copy, call, (decision, reply, effects, records), env, out);
         } else {
             out.stats.reads += 1;
             let job = Job::Read(call.command.clone(), Fingerprint::of(Some(&reply), &[]), call.ticket);
@@ -319,10 +330,17 @@ impl Writes {
             Logged { meaning: kv::MEANING, clock_ms, once_ms, decision, claim, sender: call.from.id, write };
         let (index, bytes) = copy.propose_encoded(&(<Logged>::KIND, logged), out);
         let fed = Fed { stamp: copy.next_stamp(call.stamp), records: stamps::filled(records, &effects) };
-        let written = Written { client: Some((call.ticket, reply.clone())), clock_ms, effects };
+        let client = (!call.is_readers).then(|| (call.ticket, reply.clone()));
+        let written = Written { client, clock_ms, effects };
         copy.note_job(ahead::Outcome::Write(written, fed));
         let bytes = bytes.max(claim.bytes as usize);
-        self.answers.hold((index, copy.newest_stamp()), call, reply, memory::entry_weight(bytes, rows), env);
+        self.answers.hold(
+            (index, copy.newest_stamp()),
+            call,
+            Ok(reply),
+            memory::entry_weight(bytes, rows),
+            env,
+        );
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 
@@ -346,7 +364,7 @@ impl Writes {
         self.answers.hold(
             (index, copy.newest_stamp()),
             call,
-            reply,
+            Ok(reply),
             memory::entry_weight(bytes, 0) + reply_bytes,
             env,
         );

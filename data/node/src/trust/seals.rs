@@ -5,12 +5,13 @@ use std::cmp::Ordering;
 use countersign_kv as kv;
 use countersign_raft::Environment;
 use countersign_types::command::{Command, Reply, Route};
+use countersign_types::feed::Stamp;
 use countersign_types::moment::MAX_PATH;
 use countersign_types::order::Shape;
 use countersign_types::seal::{Key, Subject, Tag, disclaimed_spans};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{ForgottenWrite, Job, Summary};
+use countersign_types::wire::replica::{ForgottenWrite, Job, Meaning, Summary};
 use countersign_types::wire::write::{InPlace, SealedWrite};
 use countersign_types::{ProcessId, Role, RulesVersion};
 
@@ -30,6 +31,10 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
             return Some(Outcome::Overloaded);
         }
     }
+    // Its key is stolen, or this node has yet to see the amendment that has replaced one that was.
+    if !is_possible(Some(call.ticket).filter(|_| !call.is_readers), call.stamp, env) {
+        return Some(Outcome::Overloaded);
+    }
     if matches!(call.command, Command::Purge { .. }) {
         let charter = env.chain.charter();
         if !charter.may_purge(call.from.id) && write.charter <= charter.number {
@@ -46,7 +51,15 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
     }
     let untagged =
         others.find(|&node| write.tag_for(node).is_none() && !call.is_offer()).map(Outcome::NeedsTag);
-    untagged.or_else(|| (!is_rid_of(call.former, call.ticket, &copy.summary)).then_some(Outcome::Interrupted))
+    let is_rid = || is_rid_of(call.former, call.ticket, (&copy.summary, kv::MEANING));
+    untagged.or_else(|| (!is_rid()).then_some(Outcome::Interrupted))
+}
+
+/// Whether a write with these would leave numbers and beats for later ones.
+#[inline]
+fn is_possible(ticket: Option<Ticket>, stamp: Option<Stamp>, env: &Env) -> bool {
+    let charter = env.chain.charter().number;
+    ticket.is_none_or(|it| it.is_possible(charter)) && stamp.is_none_or(|it| it.is_possible(charter))
 }
 
 /// Copies may be at different charters, so they go by the one that the seal names, until that has lapsed.
@@ -66,9 +79,13 @@ fn may_purge_as_sealed(sender: ProcessId, number: u32, oldest: Option<u32>, env:
 
 /// Whether the write has not run under an earlier number, and never will. Its router gave it a new one on a leader's
 /// word, and keeps the range from forgetting any of them meanwhile.
-pub fn is_rid_of(former: Option<(u64, u64)>, ticket: Ticket, summary: &Summary) -> bool {
+pub fn is_rid_of(
+    former: Option<(u64, u64)>,
+    ticket: Ticket,
+    (summary, meaning): (&Summary, Meaning),
+) -> bool {
     former.is_none_or(|(first, last)| {
-        summary.sessions.forgotten(Ticket { number: last, ..ticket }).is_some()
+        summary.sessions_for(meaning).forgotten(Ticket { number: last, ..ticket }).is_some()
             && first >= summary.history.forgot_below
     })
 }
@@ -112,7 +129,24 @@ pub fn check(
         }
         _ => false,
     };
-    check_tag(work, command.changes_data(), fits, oldest, env)
+    check_tag(work, command.changes_data(), fits, oldest, env)?;
+    check_sender(work, env)
+}
+
+/// The rest of a genuine seal is still only its sender's word.
+#[inline]
+fn check_sender(work: &Work, env: &Env) -> Result<(), Flaw> {
+    let is_reader = env.chain.charter().member(work.sender).is_some_and(|it| it.role == Role::Reader);
+    let is_sound = match work.meaning {
+        // Release 0.3.0 drew all the bits of a session.
+        Meaning::FIRST => work.is_unowned() || work.stated.is_some(),
+        _ => !work.is_unowned() && is_reader == work.readers_ticket.is_some(),
+    };
+    match (is_sound, is_possible(work.ticket, work.stamp, env)) {
+        (false, _) => Err(Flaw::Forged),
+        (true, false) => Err(Flaw::Ahead),
+        (true, true) => Ok(()),
+    }
 }
 
 /// Another range would not know that it had run, and would find its keys absent.
@@ -160,9 +194,14 @@ fn check_tag(
 pub fn confirmation(work: &Work, reply: &Reply, env: &Env) -> Option<Tag> {
     let (ticket, read) = match &work.job {
         Job::Read(read, _, ticket) => (*ticket, Some(read)),
-        _ => (work.ticket?, None),
+        _ => (work.ticket.or(work.readers_ticket.as_deref().copied())?, None),
     };
     Some(env.key_with(work.sender)?.confirmation(ticket, read, reply))
+}
+
+/// Whether the range has forgotten a [`ForgottenWrite`] with this ticket, and its router must pass that ticket's floor.
+pub fn has_forgotten(copy: &State, ticket: Ticket) -> bool {
+    copy.forgotten(ticket).is_some_and(|through| ticket.floor.saturating_sub(1) <= through)
 }
 
 /// For a write that this copy is sure never to run, and not to have run since its memory of such writes begins.
@@ -171,10 +210,14 @@ pub fn disclaimer(
     &ForgottenWrite { sender, ticket, ref key }: &ForgottenWrite,
     env: &Env,
 ) -> Option<Tag> {
-    let is_sure = copy.holds(Route::At(key))
-        && copy.summary.sessions.forgotten(ticket).is_some()
-        && copy.ahead.recall(ticket).is_none();
+    let is_sure =
+        copy.holds(Route::At(key)) && has_forgotten(copy, ticket) && copy.ahead.recall(ticket).is_none();
     let within_ms = copy.shed.absent_within(ticket, env.now()).filter(|_| is_sure)?;
     let span_ms = disclaimed_spans().find(|&span_ms| span_ms <= within_ms)?;
-    Some(env.key_with(sender)?.disclaimer((ticket.session, ticket.number), key, span_ms))
+    Some(env.key_with(sender)?.disclaimer(
+        (ticket.session, ticket.number),
+        ticket.floor.saturating_sub(1),
+        key,
+        span_ms,
+    ))
 }

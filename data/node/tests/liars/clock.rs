@@ -148,8 +148,10 @@ impl Rig {
     /// Logs a write under an id, which the leader dates at the range's beginning.
     fn pay(&mut self) {
         let write = Write::Adjust { key: "n".into(), delta: 1, floor: None, records: Vec::new() }.into();
-        let (command, ticket) =
-            (Command::One(Op::Once { id: "id".into(), write }), Ticket { session: 1, number: 1, floor: 0 });
+        let (command, ticket) = (
+            Command::One(Op::Once { id: "id".into(), write }),
+            Ticket { session: session_of(ROUTER, 1), number: 1, floor: 0 },
+        );
         let run = self.run(Job::Write(command.clone()), &Subject::write(ticket, None, &command), None);
         let client = Some((ticket, Reply::One(Value::Integer(1))));
         self.log(&Action::Run(Written { client, clock_ms: 0, effects: Vec::new() }, run));

@@ -227,7 +227,12 @@ fn a_follower_lets_a_small_range_split_once_routers_ask_it_about_many_reads() {
             Request { number, range: RANGE, reply_room: 0, after: 0, wanted: Wanted::Opinion, command };
         range.rig.send(
             router,
-            ClientMessage::Requests { head, session: 1, challenge: 0, requests: vec![request].into() },
+            ClientMessage::Requests {
+                head,
+                session: session_of(ROUTER, 1),
+                challenge: 0,
+                requests: vec![request].into(),
+            },
         );
     }
     assert!(range.consents_to(Step::Split));

@@ -71,7 +71,7 @@ fn a_leader_that_commits_nothing_is_stopped_until_it_does() {
 #[test]
 fn a_long_tail_is_set_aside_over_several_turns_and_none_of_it_is_missed() {
     let mut rig = Rig::with_data();
-    let ticket = Ticket { session: 1, number: 1, floor: 0 };
+    let ticket = Ticket { session: session_of(ROUTER, 1), number: 1, floor: 0 };
     let (client, run) = (
         Some((ticket, Reply::One(Value::Ok))),
         rig.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None),

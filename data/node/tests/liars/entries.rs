@@ -7,17 +7,15 @@ use super::*;
 
 #[test]
 fn an_earlier_releases_write_runs_but_takes_no_range_back_to_its_meaning() {
-    let mut rig = Rig::new();
-    rig.recover();
-    let opening = vec![Entry::new(Position { term: 1, index: 1 }, Default::default())].into();
-    let slice = Slice { after: Position::default(), entries: opening, commit: 1, held: 0, oldest: true };
-    rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
+    let mut rig = Rig::new().opened();
     for (sum, stated, judged) in
         [(1, FIRST_MEANING, FIRST_MEANING), (2, MEANING, MEANING), (3, FIRST_MEANING, MEANING)]
     {
-        let mut write = logged(&rig, Ticket { number: sum as u64, ..TICKET }, sum);
+        let session = if stated == MEANING { TICKET.session } else { 7 };
+        let mut write = logged(&rig, Ticket { session, number: sum as u64, floor: 0 }, sum);
         write.meaning = stated;
-        assert!(rig.log(&Action::Sealed(write.into())));
+        // The range no longer knows whether a write in an earlier release's session has run.
+        assert_eq!(rig.log(&Action::Sealed(write.into())), stated == judged);
         assert_eq!(rig.node.summary(RANGE).unwrap().meaning, judged);
     }
 }

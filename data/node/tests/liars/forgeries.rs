@@ -3,7 +3,7 @@
 use countersign_types::codec;
 use countersign_types::command::{self, Command, Condition, Op, Write};
 use countersign_types::seal::Tag;
-use countersign_types::sessions::Sessions;
+use countersign_types::sessions::{Sessions, Shedding};
 use countersign_types::transaction::{Ask, Lock, Name, TagStep};
 use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::history;
@@ -13,7 +13,7 @@ use countersign_types::wire::write::{Decision, Logged, Sealed, SealedWrite, push
 
 use super::*;
 
-pub const TICKET: Ticket = Ticket { session: 7, number: 100, floor: 0 };
+pub const TICKET: Ticket = Ticket { session: session_of(ROUTER, 7), number: 100, floor: 0 };
 
 fn increment() -> Command {
     let adjust = Write::Adjust { key: "n".into(), delta: 1, floor: None, records: Vec::new() };
@@ -31,6 +31,25 @@ pub fn counted(rig: &Rig, ticket: Ticket, former: Option<(u64, u64)>, sum: i64) 
 }
 
 impl Rig {
+    /// It follows the second voter, and has had no write of any release.
+    pub fn opened(mut self) -> Self {
+        self.recover();
+        let entries = vec![Entry::new(Position { term: 1, index: 1 }, Default::default())].into();
+        let slice = Slice { after: Position::default(), entries, commit: 1, held: 0, oldest: true };
+        self.tell(self.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
+        self
+    }
+
+    /// The same as [`Self::log`], for an entry of an earlier release.
+    fn log_earlier(&mut self, mut action: Action<Written>) -> bool {
+        match &mut action {
+            Action::Run(_, run) => run.meaning = countersign_kv::FIRST_MEANING,
+            Action::Sealed(logged) => logged.meaning = countersign_kv::FIRST_MEANING,
+            _ => {}
+        }
+        self.log(&action)
+    }
+
     /// Has it log and commit the action as its leader's next entry. Returns whether it gives a confirmation.
     pub fn log(&mut self, action: &Action<Written>) -> bool {
         self.confirmation_for(action).is_some()
@@ -102,10 +121,12 @@ pub fn sealed(rig: &Rig, ticket: Ticket, command: Command, (reply, effects): (&R
 
 #[test]
 fn an_entry_whose_bytes_are_not_those_that_were_sealed_is_not_logged() {
-    let forgeries: [fn(&mut Logged); 7] = [
+    let forgeries: [fn(&mut Logged); 9] = [
         |it| it.write.tags = Default::default(),
         |it| it.sender = ProcessId(0),
         |it| it.decision = Decision::Abort,
+        |it| it.decision = Decision::ForReader(0),
+        |it| it.meaning = countersign_kv::FIRST_MEANING,
         |it| it.meaning.0 += 1,
         |it| it.claim.rows = u32::MAX,
         |it| {
@@ -187,7 +208,12 @@ fn a_write_does_not_run_again_once_its_session_is_dropped() {
         assert!(rig.log(&counted(&rig, ticket, None, 1 + other as i64)));
     }
     assert!(!rig.log(&counted(&rig, TICKET, None, 301)));
-    let renumbered = counted(&rig, Ticket { session: 1000, number: 900, floor: 0 }, Some((50, 60)), 301);
+    let renumbered = counted(
+        &rig,
+        Ticket { session: session_of(ROUTER, 1000), number: 900, floor: 0 },
+        Some((50, 60)),
+        301,
+    );
     assert!(rig.log(&renumbered));
 }
 
@@ -222,17 +248,49 @@ fn a_renumbered_write_waits_for_the_entry_that_forgets_its_old_number() {
 #[test]
 fn a_renumbered_write_runs_if_the_release_that_logged_it_had_forgotten_its_old_number() {
     for (rules, runs) in [(RulesVersion::V4, true), (RulesVersion::V5, false)] {
-        let mut rig = Rig::founded_under(rules);
+        let (mut rig, ticket) = (Rig::under(rules).opened(), Ticket { session: 7, ..TICKET });
+        let set = Command::One(Op::Set { key: "k".into(), value: vec![0; 1 << 20].into() });
+        let row = [Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
+        let first =
+            sealed(&rig, Ticket { session: 9, number: 1, floor: 0 }, set, (&Reply::One(Value::Ok), &row));
+        assert!(rig.log_earlier(Action::Sealed(first.into())));
         let (condition, answer) = (Condition::Absent, command::Answer::Previous);
         let peek = Command::One(Write::Set { key: "k".into(), value: "".into(), condition, answer }.into());
         let large = Reply::One(Value::Bytes(vec![0; 1 << 20].into()));
         for number in 100..116 {
-            let entry = sealed(&rig, Ticket { number, ..TICKET }, peek.clone(), (&large, &[]));
-            assert!(rig.log(&Action::Sealed(entry.into())));
+            let entry = sealed(&rig, Ticket { number, ..ticket }, peek.clone(), (&large, &[]));
+            assert!(rig.log_earlier(Action::Sealed(entry.into())));
         }
         let renumbered = counted(&rig, Ticket { session: 8, number: 200, floor: 0 }, Some((114, 114)), 1);
-        assert_eq!(rig.log(&renumbered), runs);
-        assert!(rig.log(&counted(&rig, Ticket { number: 300, ..TICKET }, None, 1 + i64::from(runs))));
+        assert_eq!(rig.log_earlier(renumbered), runs);
+        assert!(rig.log_earlier(counted(&rig, Ticket { number: 300, ..ticket }, None, 1 + i64::from(runs))));
+    }
+}
+
+#[test]
+fn a_range_that_an_earlier_release_has_left_with_no_numbers_takes_writes_again() {
+    let mut rig = Rig::new().opened();
+    let mut sessions = Sessions::default();
+    for session in 0..300 {
+        let ticket = Ticket { session, number: u64::MAX, floor: 0 };
+        sessions.record_for(Shedding::OldestReplies, ticket, Reply::Aborted);
+    }
+    assert_eq!(sessions.floor(), u64::MAX);
+    *rig.node.sessions_mut(RANGE).unwrap() = sessions;
+    for sum in 1..3 {
+        let ticket = Ticket { session: session_of(ROUTER, sum), ..TICKET };
+        assert!(rig.log(&counted(&rig, ticket, None, sum as i64)));
+    }
+}
+
+/// The leader has a router's key as well.
+#[test]
+fn a_genuine_seal_reaches_no_other_members_session_and_uses_up_no_numbers() {
+    let foreign = Ticket { session: session_of(ProcessId(11), 7), ..TICKET };
+    for ticket in [foreign, Ticket { number: u64::MAX, ..TICKET }, Ticket { floor: u64::MAX, ..TICKET }] {
+        let mut rig = Rig::with_data();
+        rig.log(&Action::Sealed(logged(&rig, ticket, 1).into()));
+        assert_eq!(rig.copy().last.index, 1);
     }
 }
 
@@ -331,7 +389,7 @@ fn a_copy_applies_the_entries_that_it_holds_and_not_those_that_they_replaced() {
     let mut rig = Rig::with_data();
     let after = rig.copy().applied;
     let set = |rig: &Rig, number, value: &'static str| {
-        let ticket = Ticket { session: 1, number, floor: 0 };
+        let ticket = Ticket { session: session_of(ROUTER, 1), number, floor: 0 };
         let run = rig.run(Job::Set, &Subject::set(ticket, None, b"k", value.as_bytes()), None);
         let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some(value.into()) }];
         Action::Run(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects }, run)
@@ -359,7 +417,7 @@ fn a_copy_applies_the_entries_that_it_holds_and_not_those_that_they_replaced() {
 fn a_copy_keeps_a_write_from_before_its_restart_that_it_drops_for_another_history() {
     let mut rig = Rig::with_data();
     rig.is_seconded = false;
-    let ticket = Ticket { session: 1, number: 1, floor: 0 };
+    let ticket = Ticket { session: session_of(ROUTER, 1), number: 1, floor: 0 };
     let run = rig.run(Job::Set, &Subject::set(ticket, None, b"k", b"dropped"), None);
     let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("dropped".into()) }];
     let write =

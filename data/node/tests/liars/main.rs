@@ -25,7 +25,7 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
-use countersign_types::sessions::Ticket;
+use countersign_types::sessions::{Ticket, session_of};
 use countersign_types::starts::{Between, NewStart, StartNumber, Witnessed};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
@@ -38,6 +38,8 @@ use countersign_types::{
     CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role, RulesVersion, Signature,
 };
 
+/// It comes after four nodes, the approvers and the coordinators.
+const ROUTER: ProcessId = ProcessId(10);
 const RANGE: RangeId = RangeId(0);
 
 /// The first voter of the first range.
@@ -151,9 +153,13 @@ impl Rig {
     }
 
     fn founded_under(rules: RulesVersion) -> Self {
+        Self::following(Self::under(rules))
+    }
+
+    fn under(rules: RulesVersion) -> Self {
         let mut genesis = Genesis::clone(&Self::new().genesis);
         genesis.charter.rules = rules;
-        Self::following(Self::on(genesis))
+        Self::on(genesis)
     }
 
     fn recover(&mut self) {
@@ -175,7 +181,11 @@ impl Rig {
         rig.recover();
         let effects =
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
-        let ticket = Ticket { session: 99_999, number: 1, floor: 0 };
+        let ticket = Ticket {
+            session: session_of(rig.genesis.charter.by_name("r0").unwrap(), 99_999),
+            number: 1,
+            floor: 0,
+        };
         let run = rig.run(Job::Set, &Subject::set(ticket, None, b"k", &[0; 1 << 20]), None);
         let action =
             Action::Run(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects }, run);

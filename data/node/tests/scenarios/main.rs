@@ -35,6 +35,7 @@ mod refusals;
 mod repairs;
 mod replies;
 mod revoked;
+mod sessions;
 mod sites;
 mod slow_nodes;
 mod sources;

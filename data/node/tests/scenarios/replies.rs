@@ -5,13 +5,14 @@ use countersign_router::Failure;
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
-use countersign_types::sessions::PAGE_SERIES;
+use countersign_types::sessions::{PAGE_SERIES, Ticket, session_of};
 use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Message, Millis, Role, Span, codec};
 
 use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes, found};
+use crate::sessions::ticket_in;
 
 /// Every copy has paged out a reply that its router has not had.
 fn with_a_lost_reply() -> (Cluster, String) {
@@ -144,7 +145,7 @@ fn ids_and_snapshots_end_on_time_without_the_voter_that_led() {
     assert_lives(cluster, |_| {});
 }
 
-/// The first router adds one to `n`. It stands still while the other starts so often that the range forgets the write's
+/// The first router adds one to `n`. It stands still while so many programs use its key that the range forgets the write's
 /// number, and only then does the leader hear of the write: for the first time, or again if it `has_run`.
 fn add_one_under_a_forgotten_number(cluster: &mut Cluster, has_run: bool) -> Result<Reply, Failure> {
     add_one_while_losing(cluster, has_run, |_| false)
@@ -155,7 +156,7 @@ fn add_one_while_losing(
     has_run: bool,
     is_lost: impl Fn(&Sent) -> bool + Copy + 'static,
 ) -> Result<Reply, Failure> {
-    let [router, other] = cluster.with_role(Role::Router)[..] else { unreachable!() };
+    let router = cluster.with_role(Role::Router)[0];
     cluster.lose(is_lost);
     // The first may be refused for a while, until the others go on without a follower that answers nothing.
     (0..2).for_each(|_| cluster.set("n", "0"));
@@ -167,10 +168,14 @@ fn add_one_while_losing(
     cluster.paused.insert(router);
     cluster.deliver_again(if has_run { &write } else { &[] });
     cluster.run(2_000);
-    for _ in 0..300 {
-        cluster.restart(other);
-        cluster.submit(1, Op::Set { key: bytes("other"), value: bytes("") });
-        cluster.await_result(1).unwrap();
+    let number = ticket_in(&write[0]).unwrap().number;
+    for session in 1..300 {
+        cluster.seal_as(
+            router,
+            Ticket { session: session_of(router, session), number, floor: 0 },
+            <_>::default(),
+        );
+        cluster.run(20);
     }
     cluster.behind_ms.insert(router, cluster.now_ms() - paused_at);
     cluster.paused.clear();
@@ -251,29 +256,4 @@ fn a_forgotten_write_runs_once_on_a_follower_that_its_router_cannot_reach() {
     let sum = cluster.ask(1, Command::One(Op::Get { key: bytes("n") }));
     assert_ne!(sum, found("2"), "the write ran twice");
     assert_eq!(sum, found("1"));
-}
-
-/// A range drops the session with the lowest numbers, and those follow each router's date.
-#[test]
-#[should_panic(expected = "the range drops the session of a router that is writing")]
-fn known_issue_a_range_keeps_a_running_router_whose_date_is_behind_those_that_have_ended() {
-    const AHEAD_MS: Millis = 3_600_000;
-    let mut cluster = Cluster::new(3, 1);
-    let ([leader, ..], other) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
-    for _ in 0..300 {
-        cluster.now.unix_ms += AHEAD_MS;
-        cluster.restart(other);
-        cluster.now.unix_ms -= AHEAD_MS;
-        cluster.submit(1, Op::Set { key: bytes("other"), value: bytes("") });
-        cluster.await_result(1).unwrap();
-        cluster.run(100);
-    }
-    cluster.write("a");
-    let floor = cluster.sessions(leader).floor();
-    cluster.write("b");
-    assert_eq!(
-        cluster.sessions(leader).floor(),
-        floor,
-        "the range drops the session of a router that is writing"
-    );
 }

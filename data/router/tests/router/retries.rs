@@ -2,6 +2,7 @@
 
 use countersign_router::DEADLINE_MS;
 use countersign_types::Failure;
+use countersign_types::sessions::{last_floor, last_number};
 use countersign_types::wire::client::Outcome;
 
 use crate::rig::{OK, Rig, disclaimed, done, get, set};
@@ -115,17 +116,18 @@ fn a_forgotten_write_that_was_never_in_doubt_takes_a_higher_number() {
 
 #[test]
 fn a_node_cannot_use_up_the_numbers() {
-    let mut rig = Rig::new();
-    rig.submit(set("k"));
-    let (node, number) = rig.only_request();
-    rig.respond(node, number, disclaimed(u64::MAX));
-    rig.submit(set("a"));
-    assert_eq!(rig.only_request().1, number + 1);
+    for lie in [disclaimed(u64::MAX), disclaimed(last_number(0)), Outcome::Forgotten(last_floor(0))] {
+        let mut rig = Rig::new();
+        rig.submit(set("k"));
+        let (node, number) = rig.only_request();
+        rig.respond(node, number, lie);
+        rig.submit(set("a"));
+        assert_eq!(rig.only_request().1, number + 1);
+    }
 }
 
 #[test]
-fn numbers_keep_up_with_the_clock_so_that_no_ended_session_seems_newer() {
-    const LEAD_US: u64 = 3_600_000_000;
+fn numbers_keep_up_with_the_date_and_pass_any_that_followers_name() {
     let mut rig = Rig::new();
     let write = |rig: &mut Rig| {
         rig.submit(set("k"));
@@ -137,11 +139,8 @@ fn numbers_keep_up_with_the_clock_so_that_no_ended_session_seems_newer() {
     let (node, second) = write(&mut rig);
     assert!(second >= first + 9_000_000);
 
-    // A range knows of routers whose date is an hour later.
-    rig.respond(node, second, disclaimed(second + LEAD_US));
-    rig.sent().iter().for_each(|batch| rig.answer(batch, &done(OK)));
-    rig.wait(10_000);
-    assert!(write(&mut rig).1 >= second + LEAD_US + 8_000_000);
+    rig.respond(node, second, disclaimed(last_number(0) - 2));
+    assert_eq!(rig.only_request().1, last_number(0) - 1);
 }
 
 /// A leader that lies may have run the write, and waited until the range had to forget it.

@@ -202,9 +202,19 @@ impl Rig {
     }
 
     pub fn disclaimer_for(&self, span_ms: Millis, node: ProcessId, number: u64) -> (ProcessId, Tag) {
+        self.disclaimer_through(number, span_ms, node, number)
+    }
+
+    fn disclaimer_through(
+        &self,
+        through: u64,
+        span_ms: Millis,
+        node: ProcessId,
+        number: u64,
+    ) -> (ProcessId, Tag) {
         let (ticket, command) = &self.asked[&number];
         let Route::At(key) = command.route() else { panic!("it is no write") };
-        (node, self.keys[usize::from(node.0)].disclaimer((ticket.session, number), key, span_ms))
+        (node, self.keys[usize::from(node.0)].disclaimer((ticket.session, number), through, key, span_ms))
     }
 
     pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
@@ -216,9 +226,9 @@ impl Rig {
                 Outcome::Done(reply, tags) if tags.is_empty() => {
                     tags.extend(others.map(|it| self.confirmation(it.node, *number, reply)))
                 }
-                Outcome::Disclaimed(_, tags) if tags.is_empty() => {
-                    tags.extend(others.map(|it| self.disclaimer(it.node, *number)))
-                }
+                Outcome::Disclaimed(through, tags) if tags.is_empty() => tags.extend(
+                    others.map(|it| self.disclaimer_through(*through, Millis::MAX, it.node, *number)),
+                ),
                 _ => {}
             }
         }

@@ -6,7 +6,7 @@
 
 use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
 use countersign_types::seal::Tag;
-use countersign_types::sessions::Sessions;
+use countersign_types::sessions::{Sessions, Shedding};
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::health::{Fitness, HealthMessage};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer};
@@ -330,7 +330,9 @@ impl World<'_> {
             Outcome::Done(Reply::One(Value::Integer(_)), confirmations)
                 if self.tells(Lie::Renumbering, "lie: renumbering") =>
             {
-                self.change_sessions(liar, |sessions| sessions.forget(&sessions.ceilings()));
+                self.change_sessions(liar, |sessions| {
+                    sessions.forget(&sessions.ceilings(), Shedding::ByOwner)
+                });
                 Outcome::Disclaimed(number, confirmations)
             }
             Outcome::Done(..) if self.tells_seldom(Lie::FalseRefusal, "lie: false refusal") => {

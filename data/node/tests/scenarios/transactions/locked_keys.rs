@@ -4,6 +4,7 @@ use countersign_kv::locks::rows::lock_key;
 use countersign_types::disk::Store;
 use countersign_types::report::Kind;
 use countersign_types::restore::{Restore, RestoreStep, Stage};
+use countersign_types::sessions::session_of;
 use countersign_types::wire::client::{Outcome, Request, Wanted};
 use countersign_types::{Peer, Span};
 
@@ -77,8 +78,13 @@ fn vouches(cluster: &mut Cluster, node: ProcessId, wanted: Wanted) -> bool {
     let (id, head) = (cluster.with_role(Role::Router)[1], cluster.router(1).chain().head());
     let request =
         Request { wanted, number: 7, range: FIRST, reply_room: 1 << 10, after: 0, command: get(ALICE) };
-    let message =
-        ClientMessage::Requests { head, session: 1, challenge: 0, requests: vec![request].into() }.into();
+    let message = ClientMessage::Requests {
+        head,
+        session: session_of(id, 1),
+        challenge: 0,
+        requests: vec![request].into(),
+    }
+    .into();
     cluster.lost.clear();
     cluster.lose(|_| true);
     cluster.deliver_again(&[Sent { from: Peer { id, guest: 1 }, to: node, message }]);

@@ -1,6 +1,7 @@
 //! Reads of several tags, which take no locks.
 
 use countersign_types::command::{Glimpse, Look, Mark};
+use countersign_types::sessions::session_of;
 use countersign_types::wire::client::{Opinion, Outcome, Request, Wanted};
 use countersign_types::{Peer, Span};
 
@@ -111,8 +112,13 @@ fn opinion(cluster: &mut Cluster, follower: ProcessId, command: Command) -> Opin
     let (id, head) = (cluster.with_role(Role::Router)[1], cluster.router(1).chain().head());
     let request =
         Request { wanted: Wanted::Opinion, number: 7, range: FIRST, reply_room: 1 << 10, after: 0, command };
-    let message =
-        ClientMessage::Requests { head, session: 1, challenge: 0, requests: vec![request].into() }.into();
+    let message = ClientMessage::Requests {
+        head,
+        session: session_of(id, 1),
+        challenge: 0,
+        requests: vec![request].into(),
+    }
+    .into();
     cluster.lost.clear();
     cluster.lose(|_| true);
     cluster.deliver_again(&[Sent { from: Peer { id, guest: 1 }, to: follower, message }]);
