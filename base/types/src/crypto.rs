@@ -195,6 +195,8 @@ impl fmt::Debug for SecretKey {
 }
 
 impl PublicKey {
+    const VOID: &[u8; 16] = b"revoked for good";
+
     /// See [`FORGEABLE`]. Like a signature, it fits only this key and this hash.
     fn stand_in(&self, hash: Hash) -> Signature {
         Signature(std::array::from_fn(|at| if at < 32 { self.0[at] } else { hash.0[at - 32] }))
@@ -204,6 +206,21 @@ impl PublicKey {
     /// anyone can sign.
     pub fn has_secret(&self) -> bool {
         VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
+    }
+
+    /// What takes this key's place when operators revoke it. To find a secret half for any key that begins so is as hard as
+    /// to break one.
+    pub fn voided(&self) -> Self {
+        let attempt = |count: u32| {
+            let Hash(mut key) = Hash::of("void key", &(self, count));
+            key[..Self::VOID.len()].copy_from_slice(Self::VOID);
+            Self(key)
+        };
+        (0..).map(attempt).find(Self::has_secret).expect("half of them are points")
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.0.starts_with(Self::VOID)
     }
 
     #[must_use]

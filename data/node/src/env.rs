@@ -132,7 +132,7 @@ impl Env {
 
     /// A node that this one's charter has yet to list is not retired.
     #[inline]
-    fn is_retired(&self, node: ProcessId) -> bool {
+    pub fn is_retired(&self, node: ProcessId) -> bool {
         self.chain.charter().member(node).is_some() && self.role(node).is_none()
     }
 

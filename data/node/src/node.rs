@@ -259,7 +259,6 @@ impl Machine for Node {
 impl Node {
     pub(crate) fn new(mut executor: Executor) -> Self {
         let (age, heartbeats, server) = Default::default();
-        let pardons = Pardons::new(&executor.env);
         let teller = Teller::open(executor.env.chain.files());
         Self {
             executor,
@@ -272,7 +271,7 @@ impl Node {
             survey: Survey::default(),
             lags: Lags::default(),
             strays: Strays::default(),
-            pardons,
+            pardons: Pardons::default(),
             owing: Owing::default(),
             teller,
             load_counted_at: 0,
@@ -384,7 +383,9 @@ impl Node {
         if !env.local.disk_full && ranges.iter().any(is_concerned) {
             env.local.blocks.log(&mut env.chain, &mut services.wal);
         }
-        earlier.into_iter().for_each(|earlier| self.pardons.follow(earlier, &mut self.executor));
+        earlier
+            .into_iter()
+            .for_each(|earlier| self.pardons.follow(earlier, &mut self.owing, &mut self.executor));
     }
 
     fn note_head(&mut self, from: Peer, head: Head) {

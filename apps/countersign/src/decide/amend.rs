@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{generate_key, read_toml};
+use countersign_credentials::read_toml;
 use countersign_types::{Charter, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
 
 use super::rotation::with_key;
@@ -128,9 +128,8 @@ impl Amendment {
                 admit(&mut next, std::slice::from_ref(entry))?;
             }
             Self::Revoke(processes) => {
-                // No one ever holds these keys' secret halves.
                 for at in processes.members(was)?.into_iter().map(|id| usize::from(id.0)) {
-                    next.members[at] = with_key(&was.members[at], generate_key().public());
+                    next.members[at] = with_key(&was.members[at], was.members[at].key.voided());
                 }
             }
             Self::Edit { name, address, rack, site, weight } => {

@@ -1,7 +1,10 @@
 //! A copy waits for good for what another voter says that it has passed. Only operators can end that wait: they revoke a
 //! node that lies, or vouch for a copy whose range has lost the entries along with a silent voter or a disk.
+//!
+//! What a copy is released from, a liar can take from the range. So a decision reaches no further than what its signers
+//! saw. A new key ends no wait, since honest nodes get those too, and a vouch ends only those that had begun when it was drafted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_raft::{Environment, Index};
 use countersign_types::vouch::Ticket;
@@ -14,59 +17,60 @@ use crate::limits::OWING_MS;
 use crate::replica::copy::Replica;
 use crate::transfer::single_source;
 
+#[derive(Default)]
 pub struct Pardons {
-    /// What operators had vouched for, as of the last amendment.
-    vouched: BTreeMap<ProcessId, u64>,
     /// The node has read the command log to its end since it started. An emptied one first reads decisions of long ago.
     has_caught_up: bool,
 }
 
 impl Pardons {
-    pub fn new(env: &Env) -> Self {
-        Self { vouched: env.chain.charter().vouched_starts.clone(), has_caught_up: false }
-    }
-
     pub fn tick(&mut self, env: &Env) {
         self.has_caught_up = self.has_caught_up || env.chain.is_fresh(env.clock);
     }
 
     /// The charter has been amended since the one with the number `earlier`.
-    pub fn follow(&mut self, earlier: u32, executor: &mut Executor) {
-        let before = std::mem::replace(&mut self.vouched, Self::new(&executor.env).vouched);
-        let is_vouched =
-            |node: &ProcessId| self.vouched.get(node).is_some_and(|it| before.get(node) != Some(it));
+    pub fn follow(&self, earlier: u32, owing: &mut Owing, executor: &mut Executor) {
         executor.call_all(|Replica { state, .. }, turn| {
             let env = turn.env;
             let members = state.latest().members().chain(state.shape().members()).map(|seat| seat.node);
-            let nodes = Vec::from_iter(members.chain(state.raft.creditors()).filter(|&node| node != env.me));
-            let has_vouched = nodes.iter().chain([&env.me]).any(is_vouched);
-            let has_revoked = nodes.iter().any(|&node| signers::is_revoked_since(earlier, node, env));
-            if self.has_caught_up && (has_vouched || has_revoked) {
+            let nodes = members.chain(state.raft.creditors()).filter(|&node| node != env.me);
+            let replaced =
+                Vec::from_iter(nodes.filter(|&node| signers::is_revoked_since(earlier, node, env)));
+            let mut given_up =
+                BTreeSet::from_iter(replaced.iter().copied().filter(|&node| is_given_up(node, env)));
+            let vouched = owing.take_vouched(state.range(), env);
+            if vouched.is_some() || (self.has_caught_up && !given_up.is_empty()) {
                 state.raft.pardon();
             }
-            for node in nodes {
-                let is_revoked = signers::is_revoked_since(earlier, node, env);
-                if is_revoked || (has_vouched && env.is_out(node) && !env.hears(node)) {
-                    state.raft.forgive(node, env, &mut turn.out.raft);
-                }
-                // A copy that is recovering may wait for a log or a voter that a liar has made up.
-                if is_revoked {
-                    state.raft.ask_anew();
-                }
+            given_up
+                .extend(vouched.into_iter().flat_map(|it| it.silent).filter(|&node| is_silent(node, env)));
+            given_up.into_iter().for_each(|node| state.raft.forgive(node, env, &mut turn.out.raft));
+            // A copy that is recovering may wait for a log or a voter that a liar has made up.
+            if !replaced.is_empty() {
+                state.raft.ask_anew();
             }
         });
     }
+}
+
+fn is_given_up(node: ProcessId, env: &Env) -> bool {
+    env.is_retired(node) || env.chain.charter().member(node).is_some_and(|it| it.key.is_void())
+}
+
+fn is_silent(node: ProcessId, env: &Env) -> bool {
+    env.is_out(node) && !env.hears(node)
 }
 
 /// The copies that owe entries which they cannot get or cannot keep, as of the last heartbeat.
 #[derive(Default)]
 pub struct Owing(BTreeMap<RangeId, Wait>);
 
-#[derive(Clone, Copy)]
 struct Wait {
     commit: Index,
     /// How long the node had been running when the copy got stuck.
     since_ms: Millis,
+    /// The nodes that a vouch would give up, which have been silent all that time.
+    silent: BTreeSet<ProcessId>,
 }
 
 impl Owing {
@@ -79,13 +83,22 @@ impl Owing {
             let has_gained = |earlier: &Wait| {
                 earlier.commit != commit && raft.creditors().any(|node| Some(node) == leader)
             };
+            let nodes = replica.state.latest().members().chain(replica.state.shape().members());
+            let nodes = nodes.map(|seat| seat.node).chain(raft.creditors());
+            let silent = BTreeSet::from_iter(nodes.filter(|&node| is_silent(node, env)));
             let since_ms = last
                 .0
                 .get(&range)
-                .filter(|it| !has_gained(it))
+                .filter(|it| !has_gained(it) && silent.is_subset(&it.silent))
                 .map_or(env.now() - env.local.started_at, |it| it.since_ms);
-            self.0.insert(range, Wait { commit, since_ms });
+            self.0.insert(range, Wait { commit, since_ms, silent });
         }
+    }
+
+    /// A copy that still waits afterwards needs a new signature.
+    fn take_vouched(&mut self, range: RangeId, env: &Env) -> Option<Wait> {
+        let is_covered = env.local.permit.covers(self.0.get(&range)?.since_ms);
+        if is_covered { self.0.remove(&range) } else { None }
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = RangeId> {

@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, FIRST, Sent, bytes};
 const LAPSED_MS: u64 = 11_000;
 
 /// The process goes on with its old key until it restarts.
-fn replace_key(cluster: &mut Cluster, id: ProcessId) {
+pub fn replace_key(cluster: &mut Cluster, id: ProcessId) {
     let amendment = cluster.keys.rotation(id);
     cluster.decide(&Entry::Amendment(amendment.clone()));
     cluster.run_until("the key was replaced", |it| it.map().charter().number == amendment.value.number);

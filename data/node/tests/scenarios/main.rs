@@ -26,6 +26,7 @@ mod merges;
 mod moves;
 mod one_order;
 mod outages;
+mod pardons;
 mod parting;
 mod proofs;
 mod reads;

@@ -36,7 +36,7 @@ fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
 }
 
 /// The liar acknowledges a write to `a`, and then comes back with a disk that lacks it and a proof that it does not.
-fn deny_a_write(cluster: &mut Cluster, liar: ProcessId, meanwhile: impl FnOnce(&mut Cluster)) {
+pub fn deny_a_write(cluster: &mut Cluster, liar: ProcessId, meanwhile: impl FnOnce(&mut Cluster)) {
     let (backup, progress) = (cluster.disk(liar).image(), cluster.disk(liar).page().read().unwrap());
     cluster.write("a");
     cluster.lose_power(liar);

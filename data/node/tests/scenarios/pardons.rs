@@ -1,0 +1,71 @@
+//! Operators' decisions release a copy from no more than they signed for.
+
+use countersign_types::ProcessId;
+use countersign_types::command::{Command, Op, Reply, Value};
+use countersign_types::vouch;
+
+use crate::cluster::{Cluster, bytes};
+use crate::keys::replace_key;
+use crate::moves::has_entries;
+use crate::parting::deny_a_write;
+
+/// Only the second voter has the write to `a`, and it is down. The third has noted it, and the first denies it.
+/// Operators have drafted their decision before that.
+fn waiting_after<T>(draft: impl FnOnce(&Cluster) -> T) -> (Cluster, T) {
+    let mut cluster = Cluster::new(3, 1);
+    let [liar, holder, third] = cluster.voters();
+    cluster.write("b");
+    let drafted = draft(&cluster);
+    cluster.lose(move |sent| sent.to == third && has_entries(sent));
+    deny_a_write(&mut cluster, liar, |cluster| {
+        cluster.stop(holder);
+        cluster.heal();
+    });
+    (cluster, drafted)
+}
+
+#[track_caller]
+fn assert_still_waits(cluster: &mut Cluster) {
+    cluster.run(5_000);
+    let read = cluster.ask(0, Command::One(Op::Get { key: bytes("a") }));
+    assert_ne!(read, Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+#[test]
+fn a_new_key_for_any_node_gives_up_no_write() {
+    for place in 0..3 {
+        let (mut cluster, ()) = waiting_after(|_| ());
+        let node = cluster.voters()[place];
+        replace_key(&mut cluster, node);
+        assert_still_waits(&mut cluster);
+    }
+}
+
+#[test]
+fn a_vouch_gives_up_no_write_that_went_missing_after_it_was_drafted() {
+    let drafts: [fn(&Cluster, ProcessId) -> u64; 2] =
+        [Cluster::start_id, |it, node| vouch::ticket(it.start_id(node), it.now_ms())];
+    for (draft, place) in drafts.into_iter().flat_map(|draft| [0, 2].map(|place| (draft, place))) {
+        let (mut cluster, vouched) = waiting_after(|it| draft(it, it.voters()[place]));
+        let node = cluster.voters()[place];
+        cluster.amend(|charter| _ = charter.vouched_starts.insert(node, vouched));
+        assert_still_waits(&mut cluster);
+
+        cluster.sign_for_missing_writes();
+        cluster.run(5_000);
+        cluster.assert_holds("b");
+    }
+}
+
+#[test]
+fn a_range_goes_on_without_what_only_a_revoked_node_has_claimed() {
+    let (mut cluster, ()) = waiting_after(|_| ());
+    let at = usize::from(cluster.voters()[1].0);
+    cluster.amend(|charter| {
+        let member = &mut charter.members[at];
+        member.former_keys.push(member.key);
+        member.key = member.key.voided();
+    });
+    cluster.run(5_000);
+    cluster.assert_holds("b");
+}

@@ -1,0 +1,16 @@
+# A new key, or an old vouch, let a liar lose a write
+
+**Found by** the independent test of the operators' procedures, and the vouch by the review of the design.
+
+**How it showed.** A lying leader kept a write from one follower, which had noted it for the other. When operators rotated that other's key, or submitted a vouch from an earlier outage, the follower confirmed the old value.
+
+**Cause.** A copy forgave its debts to any node whose key had changed, since `draft revoke` and `draft rotate` gave charters that no node could tell apart. And any new vouch for any member forgave every silent peer.
+
+**Fix.** `draft revoke` gives a key that begins with fixed bytes. Only such a key, or a retirement, forgives. A vouch reaches only the copies of the node that its ticket names, if they waited by then,
+and forgives only peers that have been silent throughout that wait. A vouch for a start pardons nothing.
+
+**Wrong guess.** We first forgave only retired nodes, having taken that for what `draft revoke` does. The scenarios revoke that way, and so passed.
+
+**Tests.** `data/node/tests/scenarios/pardons.rs`, and the script `rotation-lets-liar-lose-write`, also with `VOUCH=1`.
+
+**Cost.** A range that has both an unproved disk and a missing write needs a second vouch. So does one whose liar was only given a new key, or was revoked by an earlier release's proposal.
