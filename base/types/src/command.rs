@@ -47,6 +47,17 @@ pub enum Op {
     /// Says that so many operations before it are one transaction, which the change feed gives as one record. Others in the
     /// same command may be other clients'. It names no key, and replies with [`Value::Ok`].
     Join(u32),
+    Recall(Box<Recall>),
+}
+
+/// A read that replies as a repeat of an [`Op::Once`] would, or with [`Fault::Missing`] if the id is not kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    /// The write's key whose group keeps the id.
+    pub key: Bytes,
+    pub id: Bytes,
+    /// The write's hash.
+    pub fingerprint: u128,
 }
 
 /// A write that may create some of its keys, but not change them. If it would, it fails with
@@ -275,6 +286,7 @@ impl Op {
             Op::Write(write) | Op::Once { write, .. } => write.parts(),
             Op::AddOnly(add) => add.write.parts(),
             Op::Join(_) => (&[], &[], &[]),
+            Op::Recall(recall) => (slice::from_ref(&recall.key), &[], &[]),
         }
     }
 
@@ -315,7 +327,8 @@ impl Op {
             | Op::Exists { .. }
             | Op::Length { .. }
             | Op::Type { .. }
-            | Op::Join(_) => None,
+            | Op::Join(_)
+            | Op::Recall(_) => None,
         }
     }
 
@@ -336,6 +349,7 @@ impl Op {
         match self {
             Op::Once { id, .. } => Some(id),
             Op::AddOnly(add) => add.id.as_ref(),
+            Op::Recall(recall) => Some(&recall.id),
             _ => None,
         }
     }

@@ -3,6 +3,7 @@
 //! Whatever serves clients hosts one [`Dispatcher`]: it submits commands, runs the dispatcher as a [`Machine`], and
 //! collects results. A command for one range passes straight through to the router.
 
+mod repeats;
 mod wide;
 
 use std::collections::VecDeque;
@@ -12,7 +13,7 @@ use countersign_router::{Router, decode};
 use countersign_snapshots::Driver as Snapshots;
 pub use countersign_transactions::Counters as TransactionCounters;
 use countersign_transactions::{Driver as Transactions, Ranges};
-use countersign_types::command::{Command, Reply, Route};
+use countersign_types::command::{Command, Op, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::wire::transactions::TransactionMessage;
@@ -20,10 +21,13 @@ use countersign_types::{
     Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
 };
 
+use repeats::{Repeats, Verdict};
 use wide::{Submitted, Turn, WideWrites};
 
-/// The requests of transactions have the tags from this one up to those of snapshots. Callers' tags must be lower.
-const FIRST_OWN_TAG: u64 = u64::MAX << 33;
+/// Its own requests have the tags from this one up: those for repeats, for transactions, and last for snapshots. Callers' tags
+/// must be lower.
+const FIRST_OWN_TAG: u64 = u64::MAX << 34;
+const FIRST_STEP_TAG: u64 = u64::MAX << 33;
 const ON_CALL_MS: Millis = 1_000;
 
 pub struct Dispatcher {
@@ -38,6 +42,7 @@ pub struct Dispatcher {
     snapshots: Snapshots,
     transactions: Transactions,
     wide: WideWrites,
+    repeats: Repeats,
     /// Callers' results that were taken from the router in order to reach the drivers'.
     done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
 }
@@ -53,6 +58,7 @@ impl Dispatcher {
             snapshots,
             transactions,
             wide: WideWrites::default(),
+            repeats: Repeats::default(),
             done: VecDeque::new(),
         }
     }
@@ -62,7 +68,9 @@ impl Dispatcher {
     #[inline]
     pub fn submit(&mut self, now: Now, tag: u64, command: impl Into<EncodedCommand>) {
         debug_assert!(tag < FIRST_OWN_TAG, "the tag is one of the drivers' own");
-        match command.into() {
+        let command = command.into();
+        self.note_sent(now, tag, &command);
+        match command {
             command if command.form == Form::Snapshots => {
                 self.snapshots.submit(&mut self.router, now, tag, command.decode())
             }
@@ -77,7 +85,21 @@ impl Dispatcher {
         if !countersign_transactions::is_across(&command) {
             return self.submit(now, tag, command);
         }
+        if command.ops().first().and_then(Op::once_id).is_some() {
+            self.note_sent(now, tag, &command.clone().into());
+        }
         self.admit(now, tag, command, false);
+    }
+
+    /// Whether the write across tags that got [`Failure::Unknown`] under this tag may yet take effect. The dispatcher tries to
+    /// settle that for as long as it is asked every second or so.
+    pub fn is_in_doubt(&mut self, now: Now, tag: u64) -> bool {
+        self.transactions.is_in_doubt(&mut Steps(&mut self.router), now, tag)
+    }
+
+    #[inline]
+    fn note_sent(&mut self, now: Now, tag: u64, command: &EncodedCommand) {
+        self.repeats.note_sent(tag, command, now.steady_ms.saturating_add(self.router.patience_ms()));
     }
 
     fn admit(&mut self, now: Now, tag: u64, command: Command, is_batch: bool) {
@@ -112,6 +134,22 @@ impl Dispatcher {
 
     #[inline]
     pub fn poll_encoded(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
+        loop {
+            let (tag, result) = self.poll_unjudged(now)?;
+            let (reads, deadline_ms) = match self.repeats.judge(tag, result) {
+                Verdict::Final(result) => return Some((tag, result)),
+                Verdict::Read(reads, deadline_ms) => (reads, deadline_ms),
+            };
+            for (number, read) in reads {
+                let (tag, patience_ms) =
+                    (FIRST_OWN_TAG | u64::from(number), deadline_ms.saturating_sub(now.steady_ms));
+                submit_within(&mut self.router, now, tag, read, patience_ms);
+            }
+        }
+    }
+
+    #[inline]
+    fn poll_unjudged(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         if !self.done.is_empty() {
             return self.done.pop_front();
         }
@@ -135,7 +173,12 @@ impl Dispatcher {
     fn poll_router(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         loop {
             match self.router.poll_encoded()? {
-                (tag, result) if tag >= FIRST_OWN_TAG => self.absorb(now, tag, result),
+                (tag, result) if tag >= FIRST_STEP_TAG => self.absorb(now, tag, result),
+                (tag, result) if tag >= FIRST_OWN_TAG => {
+                    if let Some(callers) = self.repeats.absorb(tag as u32, decode(result)) {
+                        return Some(callers);
+                    }
+                }
                 callers => return Some(callers),
             }
         }
@@ -173,15 +216,19 @@ impl Dispatcher {
     }
 }
 
+fn submit_within(router: &mut Router, now: Now, tag: u64, command: Command, patience_ms: Millis) {
+    let usual_ms = router.patience_ms();
+    router.set_patience(patience_ms);
+    router.submit(now, tag, command);
+    router.set_patience(usual_ms);
+}
+
 /// The router, as the driver of transactions uses it.
 struct Steps<'a>(&'a mut Router);
 
 impl Ranges for Steps<'_> {
     fn submit(&mut self, now: Now, request: u32, command: Command, patience_ms: Millis) {
-        let usual_ms = self.0.patience_ms();
-        self.0.set_patience(patience_ms);
-        self.0.submit(now, FIRST_OWN_TAG | u64::from(request), command);
-        self.0.set_patience(usual_ms);
+        submit_within(self.0, now, FIRST_STEP_TAG | u64::from(request), command, patience_ms);
     }
 
     fn is_doubted(&self, key: &[u8]) -> bool {

@@ -74,6 +74,10 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
         Op::Type { key } => Ok(Value::Type { is_string: draft.get(Space::Data, key)?.is_some() }),
         Op::AddOnly(add) => run_add_only(op, add, clock, draft),
         Op::Join(_) => Ok(Value::Ok),
+        Op::Recall(recall) => {
+            let first = first_result(&once::key(&recall.key, &recall.id), recall.fingerprint, draft)?;
+            Ok(first.unwrap_or(Value::Fault(Fault::Missing)))
+        }
     }
 }
 
@@ -96,13 +100,20 @@ fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Resu
 fn run_once(op: &Op, write: &Write, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
     let Some(id_key) = once::key_of(op) else { return run_write(write, draft) };
     let fingerprint = once::fingerprint(write);
-    if let Some(stored) = draft.get(Space::Once, &id_key)? {
-        let same = Kept::decode(&stored).filter(|kept| kept.fingerprint == fingerprint);
-        return Ok(same.map_or(Value::Fault(Fault::IdReused), |kept| kept.result));
+    if let Some(first) = first_result(&id_key, fingerprint, draft)? {
+        return Ok(first);
     }
     let kept = Kept { since_ms: clock.now_ms, fingerprint, result: run_write(write, draft)? };
     draft.put(Space::Once, id_key, Some(kept.encode()));
     Ok(kept.result)
+}
+
+/// What a write with this fingerprint gets, if the id is kept.
+fn first_result(id_key: &[u8], fingerprint: u128, draft: &mut Draft) -> Result<Option<Value>, DiskError> {
+    Ok(draft.get(Space::Once, id_key)?.map(|stored| {
+        let same = Kept::decode(&stored).filter(|kept| kept.fingerprint == fingerprint);
+        same.map_or(Value::Fault(Fault::IdReused), |kept| kept.result)
+    }))
 }
 
 fn run_write(write: &Write, draft: &mut Draft) -> Result<Value, DiskError> {

@@ -10,7 +10,7 @@
 //! which sorts as the groups do. A range's ids therefore lie in one span, and splits and moves carry them
 //! like any other data.
 
-use countersign_types::command::{Effect, Op, Value, Write};
+use countersign_types::command::{Effect, Fault, Op, Recall, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::restore::Closed;
 use countersign_types::{Bytes, Hash, Millis, Span, codec, keys};
@@ -87,6 +87,17 @@ pub(crate) fn keeper(op: &Op) -> &[u8] {
     );
     let least = is_unordered.then(|| op.keys().min()).flatten();
     least.map_or(op.key(), |key| key)
+}
+
+/// The read that finds this write's first result, if it has an id.
+pub fn recall(op: &Op) -> Option<Op> {
+    let (id, write) = (op.once_id()?.clone(), op.write()?);
+    Some(Op::Recall(Recall { key: keeper(op).into(), id, fingerprint: fingerprint(write) }.into()))
+}
+
+/// That read's value, unless it has found no result.
+pub fn recalled(value: Value) -> Option<Value> {
+    (value != Value::Fault(Fault::Missing) && value.aborts_command().is_none()).then_some(value)
 }
 
 /// Most keys have nothing to escape.

@@ -8,12 +8,15 @@
 //! read, and those requests are started. Only the owner of the socket sees the first two, and tells of them with a
 //! [`Replied`]. A write that is stopped has failed too.
 //!
+//! A write across tags whose outcome is unknown may yet commit in its home, which a later write to its other tags knows
+//! nothing of. So it stops those writes for as long as it is *in doubt*.
+//!
 //! A write is named by the number of its entry.
 
 use std::collections::VecDeque;
 
 use countersign_types::{Failure, Millis};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::lanes::is_before;
 use crate::limits::{MAX_FAILED_TAGS, RENEWED_FAILURE_MS};
@@ -90,6 +93,8 @@ pub(crate) struct Dependencies {
     /// A count of requests, and what it must reach before the failures among those replies stop nothing more.
     started: usize,
     ends: VecDeque<(usize, Replied)>,
+    /// The writes that are in doubt, each with its lanes.
+    pub(crate) doubts: Vec<(u32, HashSet<u32>)>,
 }
 
 impl Dependencies {
@@ -109,7 +114,10 @@ impl Dependencies {
 
     /// Why a new command must not run, if it must not.
     pub(crate) fn stops(&self, tags: Tags, writes: bool) -> Option<Cause> {
+        let is_in_doubt = |lane| self.doubts.iter().any(|(_, lanes)| lanes.contains(lane));
         let cause = match tags {
+            Tags::Lanes(lanes) if writes && lanes.iter().any(is_in_doubt) => Some(Cause::Other),
+            Tags::All if !self.doubts.is_empty() => Some(Cause::Other),
             Tags::Lanes(lanes) if self.all.is_none() => {
                 lanes.iter().filter_map(|lane| self.lanes.get(lane)).map(|it| it.cause).max()
             }
@@ -166,7 +174,7 @@ impl Dependencies {
             }
             self.is_for_overload &= self.all.is_some();
             if !self.has_failures() {
-                *self = Self::default();
+                *self = Self { doubts: std::mem::take(&mut self.doubts), ..Self::default() };
             }
         }
     }

@@ -42,6 +42,8 @@ pub enum Next {
     Retry(Box<Call>, u64),
     /// The same for commands that ran together. Those that are marked go on apart from the others.
     Divide(Box<Call>, Vec<bool>),
+    /// The home has said that it has committed, or never will.
+    Resolved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +132,13 @@ impl Attempt {
         attempt
     }
 
+    /// For one of the driver's own, whose home has yet to give its word.
+    pub fn resolve_again(name: Name, home: Bytes, agenda: &mut Agenda) -> Self {
+        let mut attempt = Self::new(name, home, None, Stage::Resolving);
+        attempt.resolve(agenda);
+        attempt
+    }
+
     /// It is too late once the home has answered, but the leader names the tag again.
     pub fn note_locked(&mut self, tag: Bytes) {
         let is_in_time = matches!(self.stage, Stage::Finding | Stage::Resolving);
@@ -208,6 +217,7 @@ impl Attempt {
             (Purpose::Find, Ok(Reply::Across(told))) if *told == Told::Found(true) => self.resolve(agenda),
             (Purpose::Resolve, Ok(Reply::Across(told))) => {
                 if let Told::Resolved { shares, .. } = *told {
+                    agenda.next.push(Next::Resolved);
                     self.finish(shares, agenda);
                 }
             }

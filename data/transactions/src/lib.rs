@@ -14,13 +14,14 @@
 //!
 //! - `plan` divides a command into steps, and `heat` chooses its home.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
-//! - `decisions` puts several attempts' commits in one entry.
+//! - `decisions` puts several attempts' commits in one entry, and `doubts` keeps those whose fate is unknown.
 //! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
 
 mod attempt;
 mod call;
 mod decisions;
+mod doubts;
 mod heat;
 mod limits;
 mod lines;
@@ -41,6 +42,7 @@ use slab::Slab;
 use attempt::{Agenda, Attempt, Next, Purpose};
 use call::{Call, Client};
 use decisions::Decisions;
+use doubts::Doubts;
 use heat::Heat;
 use limits::*;
 use lines::Lines;
@@ -106,6 +108,7 @@ pub struct Driver {
     recovering: BTreeMap<(Name, Bytes), usize>,
     lines: Lines,
     decisions: Decisions,
+    doubts: Doubts,
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
     due: VecDeque<(Box<Call>, Option<u64>)>,
     readings: Slab<Reading>,
@@ -264,6 +267,18 @@ impl Driver {
         self.lines.callers.contains(&tag)
     }
 
+    /// Whether the command that got [`Failure::Unknown`] under this tag may yet commit. If so, its home is asked again.
+    pub fn is_in_doubt(&mut self, ranges: &mut impl Ranges, now: Now, tag: u64) -> bool {
+        let Some(key) = self.doubts.ask(tag) else { return false };
+        if !self.driven.contains_key(&key.0) && !self.recovering.contains_key(&key) {
+            let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+            let place = self.attempts.insert(Attempt::resolve_again(key.0, key.1.clone(), agenda));
+            self.recovering.insert(key, place);
+            self.carry_out(ranges, now, place);
+        }
+        true
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
@@ -316,6 +331,7 @@ impl Driver {
     fn review(&mut self, ranges: &mut impl Ranges, now: Now) {
         self.reviewed_ms = now.steady_ms;
         self.points.drop_old(now.steady_ms);
+        self.doubts.review();
         for place in std::mem::take(&mut self.resting) {
             let progress = self.readings[place].begin();
             self.read_on(ranges, now, place, Some(progress));
@@ -381,7 +397,13 @@ impl Driver {
                     let request = self.requests.insert(Request::Step { attempt: place, purpose }) as u32;
                     ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
                 }
-                Next::Answer(tag, result) => self.done.push_back((tag, result.map(Into::into))),
+                Next::Answer(tag, result) => {
+                    if result == Err(Failure::Unknown) {
+                        self.doubts.add(tag, self.attempts[place].name, self.attempts[place].home.clone());
+                    }
+                    self.done.push_back((tag, result.map(Into::into)));
+                }
+                Next::Resolved => self.doubts.end(self.attempts[place].name, &self.attempts[place].home),
                 Next::Retry(call, floor) => retry = Some((call, floor)),
                 Next::Divide(call, marks) => {
                     let (home, mut marks) = (call.plan.home.clone(), marks.into_iter());

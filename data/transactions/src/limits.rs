@@ -64,3 +64,5 @@ pub const JOINING_TAGS: usize = 2;
 /// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
+/// An unknown outcome that no one has asked about for so many reviews is forgotten. That is no time, since a router may be paused.
+pub const DOUBT_KEPT_REVIEWS: u32 = 500;

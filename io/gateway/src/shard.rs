@@ -183,7 +183,6 @@ impl Shard {
         self.share_memory();
     }
 
-    /// A command's tag is its slot, and then its ticket.
     #[inline]
     pub fn handle_result(&mut self, tag: u64, result: Outcome) {
         let index = (tag >> u32::BITS) as usize;
@@ -342,9 +341,13 @@ impl Shard {
         self.evict_anonymous();
     }
 
-    pub fn sweep(&mut self, now_ms: Millis) {
+    /// `is_in_doubt` says whether the write with this tag, whose outcome was unknown, may yet take effect.
+    pub fn sweep(&mut self, now_ms: Millis, mut is_in_doubt: impl FnMut(u64) -> bool) {
         self.urgent.clear();
         for (index, slot) in &mut self.slots.all {
+            if let Some(connection) = &mut slot.connection {
+                connection.session.review_doubts(|ticket| is_in_doubt(tag_of(index, ticket)));
+            }
             let due =
                 slot.connection.as_mut().is_some_and(|c| c.tick(&mut self.service, &mut self.counts, now_ms));
             if due && !std::mem::replace(&mut slot.listed, true) {
@@ -539,7 +542,7 @@ impl Shard {
             slot.connection.as_mut().and_then(|c| c.session.poll_command(self.now_us))
         {
             slot.in_flight += 1;
-            submit((index as u64) << u32::BITS | u64::from(ticket.0), command);
+            submit(tag_of(index, ticket), command);
         }
     }
 
@@ -602,6 +605,12 @@ impl Shard {
             }
         }
     }
+}
+
+/// A command's tag is its slot, and then its ticket.
+#[inline]
+fn tag_of(index: usize, ticket: Ticket) -> u64 {
+    (index as u64) << u32::BITS | u64::from(ticket.0)
 }
 
 /// Whether a turn's time for one kind of reading is up. It begins at the first call.

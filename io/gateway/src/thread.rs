@@ -88,7 +88,7 @@ impl Thread {
             self.shard.service.lag_ms =
                 (self.shard.service.lag_ms / 2).max(now.steady_ms - self.next_sweep_ms);
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
-            self.shard.sweep(now.steady_ms);
+            self.shard.sweep(now.steady_ms, |tag| self.dispatcher.is_in_doubt(now, tag));
             self.gauges.post_routing(self.number, &self.dispatcher, &mut self.shard.latencies);
         }
         self.shard.now_us = self.started.elapsed().as_micros() as u32;

@@ -232,6 +232,8 @@ impl World<'_> {
 
         // All of a pipeline is in the socket at once, but it is read and answered in pieces of any size.
         service.now_ms = now.steady_ms;
+        let tag_of = |ticket: Ticket| (index as u64 + 1) << u32::BITS | u64::from(ticket.0);
+        session.review_doubts(|ticket| dispatcher.is_in_doubt(now, tag_of(ticket)));
         session.handle_tick(service, now.steady_ms);
         let piece = unread.len().min(session.wanted_bytes()).min(pick(random, &[7, 300, usize::MAX]));
         if piece > 0 {
@@ -241,7 +243,7 @@ impl World<'_> {
         session.advance(service);
         let mut has_sent = false;
         while let Some((ticket, command)) = session.poll_command(0) {
-            dispatcher.submit(now, (index as u64 + 1) << u32::BITS | u64::from(ticket.0), command);
+            dispatcher.submit(now, tag_of(ticket), command);
             has_sent = true;
         }
         let piece = session.output().len().min(pick(random, &[5, usize::MAX]));

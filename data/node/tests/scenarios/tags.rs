@@ -95,11 +95,11 @@ fn a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was refused")]
-fn known_issue_a_full_disk_gives_a_repeat_its_first_reply() {
+fn a_full_disk_gives_a_repeat_its_first_reply() {
     let mut cluster = Cluster::new(3, 1);
     let first = pay(&mut cluster, "made");
     cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_full(true));
     cluster.run(2_000);
     assert_eq!(pay(&mut cluster, "made"), first, "the repeat was refused");
+    assert_eq!(pay(&mut cluster, "new"), Err(Failure::DiskFull));
 }

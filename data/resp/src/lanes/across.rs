@@ -71,7 +71,7 @@ impl Lanes {
     }
 
     /// The places of the entries whose commands are in this one's flight.
-    pub(super) fn members(&self, front: usize) -> impl Iterator<Item = usize> {
+    pub(crate) fn members(&self, front: usize) -> impl Iterator<Item = usize> {
         let is_across = self[front].seats > 0;
         let step = move |entry: &Entry| if is_across { entry.joined.into() } else { entry.next as usize };
         successors(Some(front), move |&place| Some(place + step(&self[place])))

@@ -67,6 +67,7 @@ impl Session {
                     if is_plain
                         && self.may_start(false)
                         && !self.order.dependencies.has_failures()
+                        && self.order.dependencies.doubts.is_empty()
                         && self.begin_plain(service, command, arguments.clone(), arrived_ms)
                     {
                         if self.is_paced() {

@@ -169,6 +169,9 @@ impl Session {
             self.pace.note_success();
         }
         self.pace.room = service.room;
+        if result == Err(Failure::Unknown) {
+            self.note_doubt(ticket);
+        }
         let result = self.keep_if_room(ticket, result);
         // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
         if self.is_flowing(service.now_ms)

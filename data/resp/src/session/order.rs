@@ -1,8 +1,11 @@
 //! Keeps later requests from overtaking a write that has failed, by the rule of [`crate::dependencies`].
 
+use foldhash::HashSet;
+
 use super::{Admission, Session};
 use crate::dependencies::{Cause, Dependencies, Replied, Tags};
 use crate::job::Task;
+use crate::lanes::Ticket;
 use crate::service::Service;
 
 #[derive(Debug, Default)]
@@ -25,6 +28,33 @@ impl Session {
         let unstarted = self.waiting.len() + usize::from(self.parser.holds_request());
         self.order.dependencies.end_after(unstarted, replied);
         self.advance(service);
+    }
+
+    /// Asks of each write across tags that got an unknown outcome whether it may yet take effect. Until it cannot, it stops later
+    /// writes to its tags. Call it with each tick.
+    pub fn review_doubts(&mut self, mut is_in_doubt: impl FnMut(Ticket) -> bool) {
+        self.order.dependencies.doubts.retain(|&(number, _)| is_in_doubt(Ticket(number)));
+    }
+
+    /// The flight with this ticket is about to be settled as unknown.
+    #[cold]
+    pub(super) fn note_doubt(&mut self, Ticket(number): Ticket) {
+        let (lanes, front) = (&self.lanes, self.lanes.place(number));
+        if !lanes[front].is_across() || !lanes[front].writes() {
+            return;
+        }
+        let doubted = HashSet::from_iter(
+            lanes.members(front).flat_map(|it| lanes.with_seats(it)).map(|it| lanes[it].lane),
+        );
+        let queued = (lanes.answered..lanes.len())
+            .filter(|&it| lanes[it].is_open() && lanes[it].writes() && !lanes[it].has_left);
+        let behind = queued.filter(|&place| {
+            lanes[place].is_purge() || lanes.with_seats(place).any(|it| doubted.contains(&lanes[it].lane))
+        });
+        for number in Vec::from_iter(behind.map(|place| lanes.number(place))) {
+            self.fail_with_dependents(number, Cause::Other);
+        }
+        self.order.dependencies.doubts.push((number, doubted));
     }
 
     /// Whether no request can go to the cluster now. That lasts until replies leave with no write left in the socket.

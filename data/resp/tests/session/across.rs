@@ -213,3 +213,30 @@ proptest! {
         prop_assert_eq!(world.session.buffered_bytes(), 0);
     }
 }
+
+#[test]
+fn no_write_passes_an_unknown_one_across_tags_while_that_may_yet_commit() {
+    let later = ["SET {c0}other 1", "ATOMIC ADD {c1} 1", "MSET {c1}other 1 {d} 1", "DELRANGE a b"];
+    for (later, is_late) in later.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World { is_in_doubt: true, ..World::new() };
+        world.call("AUTH purger secret");
+        world.send(&format!("{}; SET {{c0}}status paid", payments(2)));
+        let batch = world.take_only_command();
+        // The router's result may come after the session has given up, and the client has gone on.
+        if is_late {
+            world.wait_until(ANSWER_WITHIN_MS);
+        } else {
+            world.fail(batch.clone(), Failure::Unknown);
+        }
+        assert_eq!(world.take_first_words(), ["-UNKNOWN"; 3]);
+        world.send(later);
+        if is_late {
+            world.fail(batch, Failure::Unknown);
+        }
+        assert_eq!(world.take_commands(), [], "{later}");
+        assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"]);
+        world.script(&format!("{later} => -TRYAGAINLATER...\nGET {{c0}}other; SET {{e}} 1 => $-1 +OK"));
+        world.session.review_doubts(|_| false);
+        assert!(!world.call(later).starts_with('-'), "{later}");
+    }
+}

@@ -145,6 +145,8 @@ pub struct World {
     pub records: Arc<Records>,
     /// What the session has left for later.
     pub unread: Vec<u8>,
+    /// Whether the writes across tags that got an unknown outcome may yet take effect.
+    pub is_in_doubt: bool,
 }
 
 impl World {
@@ -170,6 +172,7 @@ impl World {
             admission: Admission::Admit,
             records,
             unread: Vec::new(),
+            is_in_doubt: false,
         }
     }
 
@@ -277,6 +280,7 @@ impl World {
             bytes.extend_from_slice(piece);
             self.session.advance_output(&mut self.service, piece.len());
         }
+        self.session.review_doubts(|_| self.is_in_doubt);
         if let Some(replied) = self.session.replied() {
             self.session.forget_failures(&mut self.service, replied);
         }

@@ -6,6 +6,7 @@ mod locked_keys;
 mod reads;
 mod rebuilds;
 mod recovery;
+mod replies;
 mod room;
 mod snapshots;
 mod together;

@@ -1,0 +1,59 @@
+//! A reply stays true: a repeat gets the first one, and an unknown outcome is known to be final before anything passes it.
+
+use countersign_types::keys::MAX_VALUE_BYTES;
+
+use super::*;
+
+#[test]
+fn a_repeat_across_tags_gets_its_first_reply_from_full_disks() {
+    let mut cluster = two_ranges(3);
+    let first = [("1", 30), ("2", 500)].map(|(id, amount)| cluster.ask(0, pay(id, amount)));
+    cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    assert_eq!([("1", 30), ("2", 500)].map(|(id, amount)| cluster.ask(1, pay(id, amount))), first);
+    assert_eq!(cluster.ask(1, pay("1", 31)), Ok(Reply::One(Value::Fault(Fault::IdReused))));
+    assert_eq!(cluster.ask(1, pay("3", 30)), Err(Failure::DiskFull));
+    assert_balances(&mut cluster, [70, 130]);
+}
+
+#[test]
+fn a_repeat_gets_its_first_reply_though_its_keys_have_grown_too_large_to_read() {
+    let large = "v".repeat(MAX_VALUE_BYTES);
+    for count in [5, 9] {
+        let mut cluster = two_ranges(3);
+        let keys = Vec::from_iter((0..count).map(|number| format!("{{a{number}}}")));
+        let post = |id| {
+            let checks =
+                keys.iter().map(|key| Step { key: bytes(key), kind: StepKind::Equals(bytes("draft")) });
+            let sets =
+                keys[..5].iter().map(|key| Step { key: bytes(key), kind: StepKind::Set(bytes(&large)) });
+            let write = Write::Steps { steps: checks.chain(sets).chain([adjust(BANK, 30)]).collect() }.into();
+            Command::One(Op::Once { id: bytes(id), write })
+        };
+        keys.iter().for_each(|key| cluster.set(key, "draft"));
+        assert_eq!(cluster.ask(0, post("1")), balances([130]));
+        keys[5..].iter().for_each(|key| cluster.set(key, &large));
+        assert_eq!(cluster.ask(1, post("1")), balances([130]));
+        let new = cluster.ask(1, post("2"));
+        assert!(
+            matches!(new, Err(Failure::Invalid(_)) | Ok(Reply::One(Value::Fault(Fault::ReadsTooMuch)))),
+            "{new:?}"
+        );
+    }
+}
+
+#[test]
+fn an_unknown_payment_is_in_doubt_until_its_home_has_given_its_word() {
+    let mut cluster = two_ranges(3);
+    let is_in_doubt = |cluster: &mut Cluster| {
+        cluster.run(500);
+        let now = cluster.now;
+        cluster.dispatcher(0).is_in_doubt(now, 0)
+    };
+    stop_at(&mut cluster, pay("1", 30), |ask| matches!(ask, Ask::Decide(_) | Ask::Resolve(_)));
+    assert_eq!(cluster.await_result(0), Err(Failure::Unknown));
+    assert!((0..40).all(|_| is_in_doubt(&mut cluster)));
+    cluster.lose(|_| false);
+    assert!((0..20).any(|_| !is_in_doubt(&mut cluster)));
+    assert_balances(&mut cluster, [100, 100]);
+}
