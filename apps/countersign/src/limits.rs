@@ -129,3 +129,7 @@ pub const SHOWN_CHARS: usize = 120;
 pub const DEV_MEMORY_BYTES: usize = 1 << 30;
 /// A process that could not write its own charter file tries again, and warns, this often.
 pub const SAVE_CHARTER_AGAIN_AFTER: Duration = Duration::from_secs(600);
+/// What approvers tell of a live node is no older than this.
+pub const STATS_AGE: Duration = Duration::from_secs(2);
+/// A retirement gives the feed at least this long to archive a new beat, even if the drain has used up its time.
+pub const ARCHIVE_WITHIN: Duration = Duration::from_secs(10);

@@ -106,7 +106,7 @@ pub enum Kind {
     ForkedRange,
     /// The change feed is on, and its archive has taken no beat for a while.
     FeedStalled,
-    /// A node has dropped records of the change feed that were not archived.
+    /// A node has dropped records of the change feed that were not archived, or a feeder has gone on after a gap.
     FeedGap,
 }
 

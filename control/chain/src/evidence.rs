@@ -130,9 +130,10 @@ fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | ForkedRange
-        | DisputeSettled | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted | FeedStalled | FeedGap => {
+        | DisputeSettled | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted | FeedStalled => {
             reporter == Role::Node
         }
+        FeedGap => matches!(reporter, Role::Node | Role::Reader) && accused == Some(reporter),
         FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay

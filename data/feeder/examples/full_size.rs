@@ -10,9 +10,9 @@ use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_rules::Map;
 use countersign_testbed::{self as testbed, Testbed};
-use countersign_types::feed::{Beat, Change, Share, Stamp, Tape};
+use countersign_types::feed::{Beat, Change, Share, Stamp, Tape, first_beat};
 use countersign_types::machine::TICK_MS;
-use countersign_types::wire::feed::{Due, FeedMessage, Row, Standing, Stretch};
+use countersign_types::wire::feed::{Custody, Due, FeedMessage, Offer, Row, Standing, Stretch};
 use countersign_types::{Machine, Message, Now, Outbox, ProcessId, RangeId, Role};
 
 #[global_allocator]
@@ -39,6 +39,7 @@ impl Nodes {
         );
         copies.sort_by_key(|(_, span)| span.start.clone());
         let applied = |range, beat| self.stamps(range, beat).last().unwrap_or_default();
+        let custody = Custody { taken: None, remembers: true };
         match question {
             FeedMessage::Close(close) if !close.spans.is_empty() => {
                 let standing = |(range, span)| {
@@ -51,7 +52,7 @@ impl Nodes {
                     }
                 };
                 let (copies, head) = (copies.into_iter().map(standing).collect(), Default::default());
-                Some(FeedMessage::Closed { nonce: close.nonce, head, pulse: close.pulse, copies })
+                Some(FeedMessage::Closed { nonce: close.nonce, head, pulse: close.pulse, custody, copies })
             }
             FeedMessage::AskRows(ask) => {
                 let mut rows = Vec::new();
@@ -66,13 +67,13 @@ impl Nodes {
                     }
                 }
                 rows.sort_by_key(|row| row.stamp);
-                let stretch = |(range, span)| Stretch {
-                    span,
-                    after: Stamp::default(),
-                    through: applied(range, ask.through),
+                let stretch = |(range, span)| Offer {
+                    stretch: Stretch { span, after: Stamp::default(), through: applied(range, ask.through) },
+                    may_grow: true,
+                    overruled: Vec::new(),
                 };
                 let (stretches, rows) = (copies.into_iter().map(stretch).collect(), rows.into());
-                Some(FeedMessage::Rows { nonce: ask.nonce, tenure: 0, stretches, rows, last: None })
+                Some(FeedMessage::Rows { nonce: ask.nonce, tenure: 0, custody, stretches, rows, last: None })
             }
             _ => None,
         }
@@ -109,6 +110,7 @@ fn main() {
             };
             match event {
                 Event::Cut(cut) => print!("beat {}: its cut took {}, ", cut.beat, cost()),
+                Event::Rival(_) => unreachable!("no node names one"),
                 Event::Records(more) => records += more.len(),
                 Event::End { cut, gaps } => {
                     println!(
@@ -117,7 +119,7 @@ fn main() {
                         cost(),
                         gaps.len()
                     );
-                    if cut.beat == BEATS {
+                    if cut.beat == first_beat(&feeder.router.log().identity().cluster) + BEATS - 1 {
                         return;
                     }
                 }

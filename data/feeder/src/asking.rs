@@ -1,11 +1,12 @@
 //! What closing and gathering share: questions to nodes, and whose word counts.
 
 use countersign_rules::Map;
+use countersign_types::feed::Overruling;
 use countersign_types::order::Task;
 use countersign_types::{Millis, ProcessId, RangeId};
 use smallvec::SmallVec;
 
-use crate::limits::{MAX_RESEND_MS, RESEND_MS};
+use crate::limits::{AGAIN_MS, MAX_RESEND_MS, RESEND_MS};
 
 pub type Nodes = SmallVec<[ProcessId; 6]>;
 
@@ -17,6 +18,10 @@ pub struct Line {
     /// When it was last asked.
     asked_ms: Option<Millis>,
     wait_ms: Millis,
+    /// When it was first asked under this nonce.
+    began_ms: Millis,
+    /// The answer under this nonce will never come.
+    is_spent: bool,
 }
 
 impl Line {
@@ -40,14 +45,30 @@ impl Line {
     }
 
     pub fn is_overdue(&self, now_ms: Millis) -> bool {
-        self.is_waiting() && self.asked_ms.is_some_and(|at| now_ms - at >= self.wait_ms)
+        let wait_ms = if self.is_spent { AGAIN_MS } else { self.wait_ms };
+        self.is_waiting() && self.asked_ms.is_some_and(|at| now_ms - at >= wait_ms)
     }
 
     /// Returns the nonce. A question that is repeated keeps its own, so that a late answer still counts.
     pub fn ask(&mut self, nonces: &mut u64, now_ms: Millis) -> u64 {
-        self.wait_ms = if self.is_waiting() { MAX_RESEND_MS.min(2 * self.wait_ms) } else { RESEND_MS };
+        if std::mem::take(&mut self.is_spent) && self.is_waiting() {
+            (self.nonce, self.began_ms) = (None, now_ms);
+        } else if self.is_waiting() {
+            self.wait_ms = MAX_RESEND_MS.min(2 * self.wait_ms);
+        } else {
+            (self.wait_ms, self.began_ms) = (RESEND_MS, now_ms);
+        }
         (self.asked_ms, *nonces) = (Some(now_ms), nonces.wrapping_add(1));
         *self.nonce.get_or_insert(*nonces)
+    }
+
+    pub fn age_ms(&self, now_ms: Millis) -> Millis {
+        now_ms - self.began_ms
+    }
+
+    /// The node has sent its answer, and will not send it again.
+    pub fn note_sent(&mut self, nonce: u64) {
+        self.is_spent |= self.nonce == Some(nonce);
     }
 
     /// Whether this answers its question.
@@ -63,6 +84,11 @@ pub fn members(map: &Map, range: RangeId) -> Nodes {
     let mut members = Nodes::from_iter(map.voters(range).iter().map(|seat| seat.node));
     members.extend(arriving.map(|seat| seat.node).filter(|node| !members.contains(node)));
     members
+}
+
+/// A liar can log a doubt at will. An honest copy has one only on operators' word.
+pub fn counts(overruling: &Overruling, map: &Map) -> bool {
+    matches!(overruling, Overruling::Rebuild(_)) || !map.charter().vouched_starts.is_empty()
 }
 
 /// The highest value that so many of these reach. No liar can raise it alone.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use countersign_rules::Map;
 use countersign_types::feed::{Beat, Overruling, Pulse, Stamp};
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::{Close, FeedMessage, Standing};
+use countersign_types::wire::feed::{Close, Custody, FeedMessage, Standing};
 use countersign_types::{Bytes, Height, Millis, Now, Outbox, ProcessId, RangeId, Role, Span, Version};
 use smallvec::SmallVec;
 
@@ -41,6 +41,8 @@ struct Witness {
     /// It answered while the feeder still waited for all.
     is_heard: bool,
     is_down: bool,
+    /// It has lost what it had at the cut before.
+    has_forgotten: bool,
     /// Its latest answer.
     copies: Packed<Standing>,
 }
@@ -97,6 +99,21 @@ impl Open {
         }
     }
 
+    /// Whether the range is sure to have all that the cut before took from it. A majority had applied that, so it does unless
+    /// a majority has lost its disks since. `None` while one has, and those that have not answered could make it a majority.
+    fn is_continuous(
+        &self,
+        witnesses: &BTreeMap<ProcessId, Witness>,
+        answered: &BTreeSet<ProcessId>,
+    ) -> Option<bool> {
+        let (voters, half) = (|| self.members.iter().take(self.dues.len()), self.dues.len() / 2);
+        match voters().filter(|node| witnesses.get(node).is_some_and(|it| it.has_forgotten)).count() {
+            0 => Some(true),
+            lost if lost > half => Some(false),
+            lost => (lost + voters().filter(|it| !answered.contains(it)).count() <= half).then_some(true),
+        }
+    }
+
     /// How far the cut must reach, if every voter that was heard can tell, and those are a majority.
     fn due(&self, witnesses: &BTreeMap<ProcessId, Witness>) -> Option<Stamp> {
         let is_heard = |node| witnesses.get(node).is_some_and(|it| it.is_heard);
@@ -133,6 +150,10 @@ impl Closing {
         &self.pulse
     }
 
+    pub fn has_listened(&self) -> bool {
+        self.has_listened
+    }
+
     pub fn charter(&self) -> u32 {
         self.charter
     }
@@ -141,12 +162,14 @@ impl Closing {
         self.witnesses.entry(node).and_modify(|it| it.is_down = true);
     }
 
-    pub fn handle(&mut self, node: ProcessId, nonce: u64, copies: Packed<Standing>) {
+    pub fn handle(&mut self, node: ProcessId, nonce: u64, custody: Custody, copies: Packed<Standing>) {
         let Some(witness) = self.witnesses.get_mut(&node) else { return };
         if !witness.line.take_answer(nonce) {
             return;
         }
         witness.is_heard |= !self.has_listened;
+        witness.has_forgotten |= self.last.as_ref().is_some_and(|it| it.is_forgotten(node, custody));
+        self.cut.witnesses.insert(node);
         self.has_news = true;
         witness.copies = copies;
     }
@@ -163,10 +186,7 @@ impl Closing {
         }
         let Self { open, witnesses, cut, last, highest, height, .. } = self;
         let end = Stamp::end_of(cut.beat);
-        // A liar can log a doubt at will. An honest copy has one only on operators' word.
-        let counts = |it: &&Overruling| {
-            matches!(it, Overruling::Rebuild(_)) || !map.charter().vouched_starts.is_empty()
-        };
+        let counts = |it: &&Overruling| asking::counts(it, map);
         let is_new = |it: &Overruling| last.as_ref().is_some_and(|last| !last.overrulings.contains(it));
         let mut lists = Lists::new(witnesses.iter().map(|(&node, it)| (node, &it.copies)));
         let (all, is_first) = (Span::default(), height.is_none());
@@ -181,6 +201,9 @@ impl Closing {
             let (due, parts) =
                 (range.due(witnesses).map_or(end, |due| due.min(end)), sweep::divide(&range.span, &words));
             let agreed = parts.iter().map(|it| agreed(&words, &it.start, majority).filter(|it| it.1 >= due));
+            let continuity = range.is_continuous(witnesses, &cut.witnesses);
+            let is_overruled = |overruled: &[Overruling]| overruled.iter().filter(counts).any(is_new);
+            let agreed = agreed.map(|it| it.filter(|it| continuity.is_some() || is_overruled(it.0)));
             let Some(agreed) = agreed.collect::<Option<SmallVec<[_; 1]>>>() else {
                 // No node answers while the feed is off, or if this key is no feeder's.
                 range.parts = parts.into_iter().map(|it| it.start).filter(|_| !words.is_empty()).collect();
@@ -189,7 +212,7 @@ impl Closing {
             };
             for (span, (overruled, applied)) in parts.into_iter().zip(agreed) {
                 cut.overrulings.extend(overruled.iter().filter(counts));
-                if overruled.iter().filter(counts).any(is_new) {
+                if continuity != Some(true) || is_overruled(overruled) {
                     cut.overruled.push(span.clone());
                 }
                 (*highest, cut.majority) = (applied.beat.max(*highest), cut.majority.min(majority));
@@ -250,8 +273,8 @@ impl Closing {
             }
             let nonce = self.witnesses.entry(node).or_default().line.ask(nonces, now_ms);
             let (release, archived) = archived.map_or((0, 0), |(cut, beat)| (cut.filed_through(node), beat));
-            let pulse = self.pulse.clone();
-            out.send(node, FeedMessage::Close(Close { nonce, pulse, spans, release, archived }.into()));
+            let (pulse, last) = (self.pulse.clone(), self.last.as_ref().map_or(0, |it| it.beat));
+            out.send(node, FeedMessage::Close(Close { nonce, pulse, spans, release, archived, last }.into()));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::feed::{Beat, Overruling, Stamp};
-use countersign_types::wire::feed::Stretch;
+use countersign_types::wire::feed::{Custody, Stretch};
 use countersign_types::{Bytes, Millis, ProcessId, Span};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,11 @@ pub struct Cut {
     pub(crate) unheard: BTreeMap<ProcessId, Beat>,
     /// Those that the ranges remember. Each has had its gap.
     pub(crate) overrulings: BTreeSet<Overruling>,
-    /// The keys whose history operators have overruled since the cut before.
+    /// The keys whose history may have gone back since the cut before.
     pub(crate) overruled: Vec<Span>,
+    /// The nodes that listed their copies for it, in time or not. Archives store these beside it, and older ones have none.
+    #[serde(skip)]
+    pub witnesses: BTreeSet<ProcessId>,
 }
 
 impl Cut {
@@ -39,6 +42,11 @@ impl Cut {
     /// All that this node has filed through the beat returned lies within the cut.
     pub(crate) fn filed_through(&self, node: ProcessId) -> Beat {
         self.unheard.get(&node).copied().unwrap_or(self.beat)
+    }
+
+    /// Whether the node's disk has been emptied or put back since it had a part in this cut.
+    pub(crate) fn is_forgotten(&self, node: ProcessId, custody: Custody) -> bool {
+        !custody.remembers && self.witnesses.contains(&node)
     }
 
     /// Whether its beat is sure to have no record and no gap. Such a cut need be neither stored nor gathered.
@@ -65,7 +73,7 @@ impl Cut {
         })
     }
 
-    /// Puts its frontier in order. Only a history that operators have overruled can go back from the `older` one.
+    /// Puts its frontier in order. Only a history that was overruled can go back from the `older` one.
     pub(crate) fn follow(&mut self, older: &Self) {
         self.frontier.sort();
         self.overruled.sort_by(|one, other| one.start.cmp(&other.start));

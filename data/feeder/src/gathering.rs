@@ -9,15 +9,16 @@ use std::sync::Arc;
 use countersign_rules::Map;
 use countersign_types::feed::{Gap, GapReason, Record, Share, Tape};
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::{AskRows, FeedMessage, Place, Row, Stretch};
+use countersign_types::wire::feed::{AskRows, Custody, FeedMessage, Offer, Place, Row, Stretch};
 use countersign_types::wire::write::InPlace;
 use countersign_types::{Bytes, Millis, Outbox, ProcessId, Role, Span, keys};
 use smallvec::SmallVec;
 
 use crate::asking::{self, Line, Nodes};
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Panel};
 use crate::cut::Cut;
 use crate::limits::*;
+use crate::pages::PageSizes;
 use crate::sweep::Lists;
 
 /// How far a node has sent its rows.
@@ -29,7 +30,8 @@ enum Reach {
 
 pub struct Page {
     pub tenure: u64,
-    pub stretches: Packed<Stretch>,
+    pub custody: Custody,
+    pub stretches: Packed<Offer>,
     pub rows: Packed<Row>,
     pub last: Option<Place>,
 }
@@ -49,7 +51,7 @@ struct Source {
 
 struct Stream {
     tenure: u64,
-    stretches: Packed<Stretch>,
+    stretches: Packed<Offer>,
     reach: Reach,
 }
 
@@ -72,9 +74,11 @@ pub struct Gathering {
     troubled: Vec<Span>,
     begun_ms: Millis,
     advanced_ms: Millis,
+    /// The last time at which it had no trouble, or an answer or a copy was on its way that might end the trouble.
+    hoped_ms: Millis,
     /// The present members of some range have had time to catch up, and still cannot tell.
     hears_outsiders: bool,
-    pub accepts_gaps: bool,
+    pub has_given_up: bool,
     pub follows_gap: bool,
     pub gaps: Vec<Gap>,
 }
@@ -100,8 +104,9 @@ impl Gathering {
             troubled: Vec::new(),
             begun_ms: now_ms,
             advanced_ms: now_ms,
+            hoped_ms: now_ms,
             hears_outsiders: false,
-            accepts_gaps: false,
+            has_given_up: false,
             follows_gap,
         }
     }
@@ -115,10 +120,23 @@ impl Gathering {
         self.sources.entry(node).and_modify(|it| it.is_down = true);
     }
 
-    pub fn handle(&mut self, node: ProcessId, nonce: u64, Page { tenure, stretches, rows, last }: Page) {
-        let Some(source) = self.sources.get_mut(&node) else { return };
-        if !source.line.take_answer(nonce) {
-            return;
+    pub fn note_sent(&mut self, node: ProcessId, nonce: u64) {
+        self.sources.entry(node).and_modify(|it| it.line.note_sent(nonce));
+    }
+
+    /// Returns how long the page took, if it was asked for.
+    pub fn handle(&mut self, node: ProcessId, nonce: u64, page: Page, now_ms: Millis) -> Option<Millis> {
+        let line = &mut self.sources.get_mut(&node)?.line;
+        let took_ms = line.take_answer(nonce).then(|| line.age_ms(now_ms))?;
+        self.add(node, page);
+        Some(took_ms)
+    }
+
+    fn add(&mut self, node: ProcessId, Page { tenure, custody, mut stretches, rows, last }: Page) {
+        let source = self.sources.get_mut(&node).expect("it was asked");
+        // Its copies may have been filled again from one that never had the beat's records.
+        if self.cut.is_forgotten(node, custody) {
+            stretches = Packed::default();
         }
         source.bytes += rows.bytes().len() as u64;
         let (reach, (after, is_first)) = (last.map_or(Reach::End, Reach::Through), &source.asked);
@@ -171,25 +189,35 @@ impl Gathering {
         if !self.hears_outsiders && !self.troubled.is_empty() && now_ms - self.advanced_ms >= RENEW_MS {
             (self.hears_outsiders, self.coverage) = (true, None);
         }
-        self.accepts_gaps |= self.has_waited_out(map, now_ms);
         let coverage = self.coverage.take().unwrap_or_else(|| {
             let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
             Coverage::new(
                 wanted(&self.last, &self.cut),
                 Lists::new(streams.map(|(node, it)| (node, &it.stretches))),
                 (self.last.majority.min(self.cut.majority), self.hears_outsiders),
+                &self.cut.overrulings,
                 map,
             )
         });
-        let is_reported = |span: &&Span| self.gaps.iter().any(|it| it.span.covers(span));
-        self.troubled = coverage.lacking.iter().filter(|it| !is_reported(it)).cloned().collect();
-        if self.accepts_gaps {
-            std::mem::take(&mut self.troubled)
-                .into_iter()
-                .for_each(|it| report(&mut self.gaps, it, GapReason::NotKept));
+        let is_reported = |gaps: &[Gap], span: &Span| gaps.iter().any(|it| it.span.covers(span));
+        for span in &coverage.overruled {
+            if !is_reported(&self.gaps, span) {
+                report(&mut self.gaps, span.clone(), GapReason::Overruled);
+            }
+        }
+        let is_absent = |(&node, it): (_, &Source)| it.stream.is_none() && !map.is_dead(node);
+        if self.troubled.is_empty() || !coverage.coming.is_empty() || self.sources.iter().any(is_absent) {
+            self.hoped_ms = now_ms;
+        }
+        let lacking =
+            coverage.lacking.iter().filter(|it| !(self.hears_outsiders && is_reported(&self.gaps, it)));
+        self.troubled = coverage.coming.iter().chain(lacking).cloned().collect();
+        if self.has_waited_out(&self.troubled, map, now_ms) {
+            self.troubled.drain(..).for_each(|it| report(&mut self.gaps, it, GapReason::NotKept));
+            self.has_given_up = true;
         }
         let before = self.decided.clone();
-        let is_done = self.troubled.is_empty() && self.decide(&coverage, records);
+        let is_done = self.troubled.is_empty() && self.decide(&coverage, map, now_ms, records);
         if self.decided != before {
             self.advanced_ms = now_ms;
         }
@@ -206,22 +234,21 @@ impl Gathering {
             && (self.sources.is_empty() || self.sources.iter().any(is_awaited))
     }
 
-    fn decide(&mut self, coverage: &Coverage, records: &mut Vec<Record>) -> bool {
-        let majority = coverage.majority;
+    fn decide(&mut self, coverage: &Coverage, map: &Map, now_ms: Millis, records: &mut Vec<Record>) -> bool {
         let reach = |node: &ProcessId| &self.sources[node].stream.as_ref().expect("a witness has one").reach;
-        let of_panel = |nodes: &Nodes| asking::reached_by(majority, nodes.iter().map(reach));
+        let of_panel = |it: &Panel| asking::reached_by(it.majority, it.witnesses.iter().map(reach));
         // Beyond this, some range may have a record that no node has sent yet.
         self.needed = coverage.panels.iter().filter_map(of_panel).min().cloned().unwrap_or(Reach::End);
-        while let Some(entry) = self.undecided.first_entry() {
-            let (place @ (stamp, home), here) = (entry.key(), Reach::Through(entry.key().clone()));
+        while let Some((place @ (stamp, home), versions)) = self.undecided.first_key_value() {
+            let here = Reach::Through(place.clone());
             if here > self.needed {
                 break;
             }
-            if let Some(witnesses) = coverage.witnesses(*stamp, home).filter(|it| it.len() >= majority) {
+            if let Some(&Panel { ref witnesses, majority }) = coverage.witnesses(*stamp, home) {
                 let votes = |nodes: &Nodes| nodes.iter().filter(|it| witnesses.contains(it)).count();
-                let agreed = entry.get().iter().find(|(_, nodes)| votes(nodes) >= majority);
+                let agreed = versions.iter().find(|(_, nodes)| votes(nodes) >= majority);
                 let denies = |node: &&ProcessId| {
-                    *reach(node) >= here && !entry.get().iter().any(|(_, nodes)| nodes.contains(node))
+                    *reach(node) >= here && !versions.iter().any(|(_, nodes)| nodes.contains(node))
                 };
                 let is_settled = match agreed {
                     Some((tape, _)) => Tape::read(tape, *stamp, &home.kept(), records).is_some(),
@@ -230,16 +257,19 @@ impl Gathering {
                 if !is_settled {
                     let span = Span { start: home.kept(), end: Some(keys::successor(home)) };
                     let is_sending = |node| *reach(node) < here && !self.sources[node].line.is_silent();
-                    if !self.accepts_gaps || witnesses.iter().any(is_sending) {
+                    if witnesses.iter().any(is_sending)
+                        || !self.has_waited_out(std::slice::from_ref(&span), map, now_ms)
+                    {
                         self.troubled.extend((!witnesses.iter().any(is_sending)).then_some(span));
                         self.needed = here;
                         return false;
                     }
                     report(&mut self.gaps, span, GapReason::Differs);
+                    self.has_given_up = true;
                 }
             }
             self.decided = place.clone();
-            entry.remove();
+            self.undecided.pop_first();
         }
         match &self.needed {
             Reach::Through(place) => self.decided = place.max(&self.decided).clone(),
@@ -250,12 +280,13 @@ impl Gathering {
 
     /// Whether there is no more hope for the troubled keys. A silent node may have their records, so it is awaited for as long
     /// as it is a member of their ranges or counts as alive.
-    fn has_waited_out(&self, map: &Map, now_ms: Millis) -> bool {
-        let has_waited = |ms| now_ms - self.advanced_ms >= if self.follows_gap { NEXT_GAP_MS } else { ms };
-        if self.troubled.is_empty() || !has_waited(GAP_AFTER_MS) {
+    fn has_waited_out(&self, troubled: &[Span], map: &Map, now_ms: Millis) -> bool {
+        let is_next = self.follows_gap || self.has_given_up;
+        let has_waited = |ms| now_ms - self.hoped_ms >= if is_next { NEXT_GAP_MS } else { ms };
+        if troubled.is_empty() || !has_waited(GAP_AFTER_MS) {
             return false;
         }
-        let ranges = || self.troubled.iter().flat_map(|span| map.overlapping(span));
+        let ranges = || troubled.iter().flat_map(|span| map.overlapping(span));
         self.silent().all(|node| {
             has_waited(GAP_BESIDE_DEAD_MS)
                 && map.is_dead(node)
@@ -271,9 +302,16 @@ impl Gathering {
     }
 
     /// Asks for the next pages. A node that was behind begins again, since it may have caught up.
-    pub fn ask(&mut self, share: Share, map: &Map, nonces: &mut u64, now_ms: Millis, out: &mut Outbox) {
+    pub fn ask(
+        &mut self,
+        (share, sizes): (Share, &PageSizes),
+        map: &Map,
+        nonces: &mut u64,
+        now_ms: Millis,
+        out: &mut Outbox,
+    ) {
         let nodes = || map.charter().with_role(Role::Node);
-        let page_bytes = (PAGES_BYTES / nodes().count().max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1) as u32;
+        let node_count = nodes().count();
         for node in nodes() {
             let source = self.sources.entry(node).or_default();
             let is_behind = self.coverage.as_ref().is_some_and(|it| it.behind.contains(&node));
@@ -296,6 +334,7 @@ impl Gathering {
             }
             let (nonce, (after, wants_stretches)) = (source.line.ask(nonces, now_ms), source.asked.clone());
             let (filed_after, through) = (self.last.filed_through(node), self.cut.beat);
+            let page_bytes = sizes.of(node, node_count);
             let ask = AskRows { nonce, share, filed_after, after, through, page_bytes, wants_stretches };
             out.send(node, FeedMessage::AskRows(ask.into()));
         }

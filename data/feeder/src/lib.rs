@@ -13,6 +13,7 @@ mod cut;
 mod gathering;
 mod limits;
 mod pacer;
+mod pages;
 mod sweep;
 
 use std::collections::VecDeque;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 
 use countersign_router::Router;
 use countersign_types::disk::DiskError;
-use countersign_types::feed::{Gap, Record, Share};
+use countersign_types::feed::{self, Beat, Gap, Record, Share};
 use countersign_types::wire::feed::FeedMessage;
 use countersign_types::{Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, Role};
 
@@ -28,6 +29,7 @@ pub use crate::cut::Cut;
 use crate::gathering::{Gathering, Page};
 use crate::limits::{MAX_EVENTS, MAX_WAITING_CUTS};
 use crate::pacer::Pacer;
+use crate::pages::PageSizes;
 
 #[derive(Debug)]
 pub enum Event {
@@ -39,10 +41,14 @@ pub enum Event {
         cut: Arc<Cut>,
         gaps: Vec<Gap>,
     },
+    /// Nodes keep their records for another archive, which has taken them through this beat. The feeder now [rests](Feeder::rest).
+    Rival(Beat),
 }
 
 pub struct Feeder {
     pub router: Router,
+    /// Operators' word that this archive is to go on in place of any that has taken the records through this beat, and no further.
+    pub given_up: Option<Beat>,
     share: Share,
     beat_ms: Millis,
     /// Only the first feeder has one.
@@ -51,6 +57,7 @@ pub struct Feeder {
     last: Option<Arc<Cut>>,
     waiting: VecDeque<Arc<Cut>>,
     gathering: Option<Gathering>,
+    page_sizes: PageSizes,
     /// How many of the next beats may have begun by the end of the last long wait for lost records.
     behind_gap: usize,
     events: VecDeque<Event>,
@@ -66,6 +73,8 @@ impl Feeder {
         let (nonces, (pacer, waiting, gathering, events)) = (router.draw(), Default::default());
         let mut feeder = Self {
             router,
+            given_up: None,
+            page_sizes: PageSizes::default(),
             share,
             beat_ms,
             pacer,
@@ -117,7 +126,9 @@ impl Feeder {
     pub fn start_again(&mut self, last: Option<Arc<Cut>>) {
         self.rest();
         self.nonces = self.nonces.wrapping_add(1);
-        self.pacer = (self.share.index == 0).then(|| Pacer::new(self.nonces, last.clone(), self.beat_ms));
+        let first = feed::first_beat(&self.router.log().identity().cluster);
+        self.pacer =
+            (self.share.index == 0).then(|| Pacer::new(self.nonces, first, last.clone(), self.beat_ms));
         self.last = last;
     }
 
@@ -135,9 +146,15 @@ impl Feeder {
             let is_done = gathering.review(map, self.now_ms, &mut records);
             self.events.extend((!records.is_empty()).then_some(Event::Records(records)));
             if !is_done {
-                return gathering.ask(self.share, map, &mut self.nonces, self.now_ms, out);
+                return gathering.ask(
+                    (self.share, &self.page_sizes),
+                    map,
+                    &mut self.nonces,
+                    self.now_ms,
+                    out,
+                );
             }
-            if gathering.accepts_gaps && !gathering.follows_gap {
+            if gathering.has_given_up && !gathering.follows_gap {
                 self.behind_gap = MAX_WAITING_CUTS + 1;
             }
             let node_bytes = gathering.node_bytes() * u64::from(self.share.count);
@@ -154,13 +171,25 @@ impl Machine for Feeder {
         };
         match (message, &mut self.pacer, &mut self.gathering) {
             _ if self.router.charter().role(from.id) != Some(Role::Node) => {}
-            (FeedMessage::Closed { nonce, head, pulse, copies }, Some(pacer), _) => {
+            (FeedMessage::Closed { nonce, head, pulse, custody, copies }, Some(pacer), _) => {
                 self.router.note_head(now, from, head, out);
-                pacer.handle(from.id, (nonce, pulse), copies, &self.router);
+                pacer.note_taken(from.id, custody);
+                pacer.handle(from.id, (nonce, pulse), (custody, copies), &self.router);
             }
-            (FeedMessage::Rows { nonce, tenure, stretches, rows, last }, _, Some(gathering)) => {
-                gathering.handle(from.id, nonce, Page { tenure, stretches, rows, last })
+            (FeedMessage::Rows { nonce, tenure, custody, stretches, rows, last }, pacer, Some(gathering)) => {
+                pacer.iter_mut().for_each(|it| it.note_taken(from.id, custody));
+                let full_bytes = last.as_ref().map(|_| rows.bytes().len());
+                let took_ms = gathering.handle(
+                    from.id,
+                    nonce,
+                    Page { tenure, custody, stretches, rows, last },
+                    now.steady_ms,
+                );
+                if let Some((bytes, took_ms)) = full_bytes.zip(took_ms) {
+                    self.page_sizes.note(from.id, bytes, took_ms);
+                }
             }
+            (FeedMessage::Sent { nonce }, _, Some(gathering)) => gathering.note_sent(from.id, nonce),
             _ => {}
         }
     }
@@ -185,7 +214,11 @@ impl Machine for Feeder {
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.now_ms = now.steady_ms;
-        if let Some(cut) = self.pacer.as_mut().and_then(|pacer| pacer.review(&self.router, now)) {
+        let cut = self.pacer.as_mut().and_then(|pacer| pacer.review(&self.router, now));
+        if let Some(beat) = self.pacer.as_ref().and_then(|pacer| pacer.rival(self.given_up)) {
+            self.rest();
+            self.events.push_back(Event::Rival(beat));
+        } else if let Some(cut) = cut {
             self.events.push_back(Event::Cut(cut.clone()));
             self.gather(cut);
         }

@@ -22,13 +22,16 @@ pub const MAX_ASKED_SPANS: usize = 256;
 /// The pages that all nodes together send at once, and the bounds on one. This is about what a feeder holds in memory.
 pub const PAGES_BYTES: usize = 64 << 20;
 pub const PAGE_BYTES: (usize, usize) = (256 << 10, 4 << 20);
+/// On a slow link, pages shrink until each takes about this long, or has this size.
+pub const PAGE_MS: Millis = 1_000;
+pub const SLOW_PAGE_BYTES: usize = 64 << 10;
 /// It asks for no pages while this many events wait for its owner.
 pub const MAX_EVENTS: usize = 16;
 /// The first feeder closes no more beats while this many wait to be gathered. Each takes 10 MB at 180,000 ranges.
 pub const MAX_WAITING_CUTS: usize = 8;
 
-/// A gap costs operators a new base backup, so records that seem lost are first awaited for this long: a copy may be
-/// catching up.
+/// A gap costs operators a new base backup, so records are still awaited for this long after the last hope for them. The
+/// feeder's map may be behind.
 pub const GAP_AFTER_MS: Millis = 10_000;
 /// The same while some node is dead, which may come back with them.
 pub const GAP_BESIDE_DEAD_MS: Millis = 60_000;

@@ -7,9 +7,10 @@ use countersign_router::Router;
 use countersign_types::command::Command;
 use countersign_types::feed::{Beat, Begun, Pulse, Stamp};
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::{Close, FeedMessage, Standing};
+use countersign_types::wire::feed::{Close, Custody, FeedMessage, Standing};
 use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId, Role};
 
+use crate::asking;
 use crate::closing::Closing;
 use crate::cut::Cut;
 use crate::limits::{LEAST_BEAT_MS, NODE_BEAT_BYTES};
@@ -28,6 +29,8 @@ pub struct Pacer {
     has_cut: bool,
     /// Another feeder has begun a beat after the one that is being closed, so recent writes may lie beyond its cut.
     is_outrun: bool,
+    /// What each node last said that an archive has taken.
+    taken: BTreeMap<ProcessId, Option<Beat>>,
     newest: Option<Arc<Cut>>,
     closing: Option<Closing>,
     /// The last cut in the archive, and the last beat that has added nothing to it.
@@ -43,16 +46,17 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(run: u64, last: Option<Arc<Cut>>, beat_ms: Millis) -> Self {
+    pub fn new(run: u64, first: Beat, last: Option<Arc<Cut>>, beat_ms: Millis) -> Self {
         Self {
             run,
             beat_ms,
             next_at_ms: 0,
             begun_ms: [0; 2],
             node_bytes: 0,
-            highest: last.as_ref().map_or(0, |it| it.beat) + 1,
+            highest: first.max(last.as_ref().map_or(0, |it| it.beat + 1)),
             has_cut: false,
             is_outrun: false,
+            taken: BTreeMap::new(),
             archived: last.clone().map(|it| (it.clone(), it.beat)),
             stored: last.as_ref().map_or(0, |it| it.beat),
             closed_after: 0,
@@ -85,7 +89,7 @@ impl Pacer {
         &mut self,
         node: ProcessId,
         (nonce, pulse): (u64, Pulse),
-        copies: Packed<Standing>,
+        (custody, copies): (Custody, Packed<Standing>),
         router: &Router,
     ) {
         let Some(closing) = &mut self.closing else { return };
@@ -96,13 +100,23 @@ impl Pacer {
                 return;
             }
             self.highest = self.highest.max(pulse.value.beat);
-            // An earlier feeder has begun beats that the archive lacks. This cut would leave out what was written since.
-            if !self.has_cut {
-                return (self.closing, self.next_at_ms) = (None, 0);
-            }
             self.is_outrun = true;
         }
-        closing.handle(node, nonce, copies);
+        closing.handle(node, nonce, custody, copies);
+    }
+
+    pub fn note_taken(&mut self, node: ProcessId, custody: Custody) {
+        self.taken.insert(node, custody.taken);
+    }
+
+    /// The beat through which another archive has taken the nodes' records, if this one lacks some that are not `given_up`.
+    /// No one node can make it so, and neither can fewer than keep their records for this archive.
+    pub fn rival(&self, given_up: Option<Beat>) -> Option<Beat> {
+        let own = self.archived.as_ref().map(|(cut, _)| cut.beat).max(given_up);
+        let taken = || self.taken.values().flatten().copied();
+        let beyond = || taken().filter(|&it| Some(it) > own);
+        let has_listened = self.has_cut || self.closing.as_ref().is_none_or(Closing::has_listened);
+        (has_listened && 2 * beyond().count() > taken().count()).then(|| asking::reached_by(2, beyond()))?
     }
 
     pub fn handle_link_down(&mut self, node: ProcessId) {
@@ -112,7 +126,15 @@ impl Pacer {
     pub fn review(&mut self, router: &Router, now: Now) -> Option<Arc<Cut>> {
         // An amendment may revoke a node whose word has counted.
         self.closing.take_if(|it| it.charter() != router.log().map().charter().number);
-        let mut cut = self.closing.as_mut()?.review(router.log().map(), now)?;
+        let closing = self.closing.as_mut()?;
+        let cut = closing.review(router.log().map(), now);
+        // An earlier feeder has begun beats that the archive lacks. This cut would leave out what was written since. But it
+        // begins no later beat until it can tell whether that feeder has another archive.
+        if self.is_outrun && !self.has_cut && closing.has_listened() && self.taken.len() > 1 {
+            (self.closing, self.next_at_ms, self.is_outrun) = (None, 0, false);
+            return None;
+        }
+        let mut cut = cut?;
         // After an epoch, ranges may have the stamps of a feed whose pulses no node keeps.
         let stamped = self.closing.take()?.highest;
         if stamped > self.highest {
@@ -174,7 +196,8 @@ impl Pacer {
         if std::mem::take(&mut self.has_more_archived) {
             for node in router.charter().with_role(Role::Node) {
                 let (pulse, release) = (pulse.clone(), cut.filed_through(node));
-                let close = Close { nonce: 0, pulse, spans: Vec::new(), release, archived: *archived };
+                let close =
+                    Close { nonce: 0, pulse, spans: Vec::new(), release, archived: *archived, last: 0 };
                 out.send(node, FeedMessage::Close(close.into()));
             }
         }

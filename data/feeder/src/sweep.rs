@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use countersign_rules::Map;
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::{Standing, Stretch};
+use countersign_types::wire::feed::{Offer, Standing};
 use countersign_types::{Bytes, ProcessId, RangeId, Span, codec};
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
@@ -22,9 +22,9 @@ impl Spanned for Standing {
     }
 }
 
-impl Spanned for Stretch {
+impl Spanned for Offer {
     fn span(&self) -> &Span {
-        &self.span
+        &self.stretch.span
     }
 }
 

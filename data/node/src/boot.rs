@@ -266,6 +266,10 @@ impl Node {
                 self.executor.env.local.beats.pulse = Some(pulse);
                 return Ok(());
             }
+            Record::Listed(beat) => {
+                self.executor.env.local.records.get_mut().past.note_listed(beat);
+                return Ok(());
+            }
             Record::Start(start) => {
                 self.age.start = start;
                 return Ok(());

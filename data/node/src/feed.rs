@@ -2,14 +2,14 @@
 //!
 //! No write waits for any of this. Records that no feeder takes are dropped in the end, and the feed then reports a gap.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use countersign_raft::{Environment, NextTick};
 use countersign_types::disk::Lsn;
 use countersign_types::feed::{Beat, Pulse, Stamp};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::{AskRows, BeatNews, Close, Due, FeedMessage, Standing};
+use countersign_types::wire::feed::{AskRows, BeatNews, Close, Due, FeedMessage, Place, Standing};
 use countersign_types::{Millis, Peer, ProcessId, Span};
 
 use crate::env::Env;
@@ -21,17 +21,27 @@ use crate::storage::record::Record;
 
 #[derive(Default)]
 pub struct Feed {
-    /// Where the latest pulse ends in the write-ahead log.
+    /// Where its latest record ends in the write-ahead log.
     logged_at: Lsn,
     /// The questions that wait for the log to be synced so far, each with the pulse of its time.
     closing: VecDeque<(Lsn, Pulse, Peer, Box<Close>)>,
-    /// The pages that wait for their turn, and how many are being read.
+    /// The pages that wait for their turn. They are read one at a time, since they share their threads with clients' listings.
     asked: VecDeque<(Peer, Box<AskRows>)>,
-    reading: usize,
+    /// The `filed_after` of the page that is being read.
+    reading: Option<Beat>,
+    /// The nonce of the last page for each feeder.
+    sent: BTreeMap<ProcessId, u64>,
+    /// When a feeder last asked for a page. Also the furthest page that one has asked for, and when.
+    asked_ms: Millis,
+    furthest: Option<((Beat, Place), Millis)>,
     /// Drawn anew whenever it begins to keep records.
     tenure: Option<u64>,
     /// The last beat that a feeder has called archived, and when.
     archived: Option<(Beat, Millis)>,
+    /// When it heard of each of the first few beats that have begun since.
+    begun: VecDeque<(Beat, Millis)>,
+    /// The archive's lag at some time, and that time.
+    lag: Option<(Millis, Millis)>,
     /// Since when it has kept records that may not be archived.
     kept_since_ms: Option<Millis>,
     reports_at_ms: Millis,
@@ -53,7 +63,11 @@ impl Feed {
         if charter.feeders.is_empty() == records.is_on() && !records.is_newer_than(charter.number) {
             (self.tenure, self.kept_since_ms) = (None, None);
             match records.is_on() {
-                true => records.stop(&mut *services.store),
+                true => {
+                    records.stop(&mut *services.store);
+                    (records.past.is_claimed, records.past.archived_ms, self.lag) = (false, None, None);
+                    services.checkpoints.request();
+                }
                 false => {
                     let copies = replicas.all().map(|it| &it.state).filter(|it| it.owns_keys());
                     records.start(charter.number, copies.map(|it| (&it.shape().span, it.newest_stamp())));
@@ -83,6 +97,7 @@ impl Feed {
         {
             env.local.beats.pulse = Some(pulse.clone());
             self.logged_at = services.wal.append(&Record::Pulse(pulse.clone()));
+            self.begun.extend((self.begun.len() < REMEMBERED_BEATS).then(|| (pulse.value.beat, env.now())));
         }
     }
 
@@ -91,10 +106,15 @@ impl Feed {
             _ if !executor.env.chain.charter().feeders.contains(&from.id) => {}
             FeedMessage::Close(close) => self.close(executor, from, close),
             FeedMessage::AskRows(ask) => {
+                let page = (ask.through, ask.after.clone());
+                self.asked_ms = executor.env.now();
+                if self.furthest.as_ref().is_none_or(|(furthest, _)| *furthest < page) {
+                    self.furthest = Some((page, self.asked_ms));
+                }
                 self.asked.retain(|(earlier, _)| *earlier != from);
                 self.asked.extend((self.asked.len() < MAX_FEED_QUESTIONS).then_some((from, ask)));
             }
-            FeedMessage::Closed { .. } | FeedMessage::Rows { .. } => {}
+            FeedMessage::Closed { .. } | FeedMessage::Rows { .. } | FeedMessage::Sent { .. } => {}
         }
     }
 
@@ -102,8 +122,20 @@ impl Feed {
         self.follow_pulse(executor, &close.pulse);
         let Executor { env, services, .. } = executor;
         let Some(pulse) = env.local.beats.pulse.clone() else { return };
-        let release = close.release.min(pulse.value.beat - 1);
-        env.local.records.get_mut().release(pulse.value.beat, release, &mut *services.store);
+        let (release, records) = (close.release.min(pulse.value.beat - 1), env.local.records.get_mut());
+        records.release(pulse.value.beat, release, &mut *services.store);
+        if close.archived > 0 && !std::mem::replace(&mut records.past.is_claimed, true) {
+            services.checkpoints.request();
+        }
+        // A beat ends as the next begins.
+        while let Some((_, ended_ms)) = self.begun.pop_front_if(|(beat, _)| *beat - 1 <= close.archived) {
+            records.past.archived_ms = Some(env.clock.unix_ms.saturating_sub(env.clock.steady_ms - ended_ms));
+            self.lag = Some((0, ended_ms));
+        }
+        let closed = close.pulse.value.beat.saturating_sub(1).min(pulse.value.beat);
+        if !close.spans.is_empty() && records.past.note_listed(closed) {
+            self.logged_at = services.wal.append(&Record::Listed(closed));
+        }
         if self.archived.is_none_or(|(beat, _)| beat < close.archived) {
             (self.archived, self.kept_since_ms) =
                 (Some((close.archived.min(pulse.value.beat), env.now())), None);
@@ -133,43 +165,68 @@ impl Feed {
             let mut listed = Packed::default();
             copies(executor, &close).into_iter().for_each(|copy| listed.push(&standing(copy)));
             let (nonce, head) = (close.nonce, executor.env.chain.head());
+            let custody = executor.env.local.records.get_mut().custody(close.last);
             executor
                 .services
                 .outgoing
                 .out
-                .send(to, FeedMessage::Closed { nonce, head, pulse, copies: listed });
+                .send(to, FeedMessage::Closed { nonce, head, pulse, custody, copies: listed });
         }
-        while let Some((to, ask)) = self.asked.pop_front_if(|_| self.reading < MAX_FEED_READS) {
-            let (Executor { env, replicas, .. }, nonce) = (&*executor, ask.nonce);
-            let (mut records, tenure) =
-                (env.local.records.borrow_mut(), *self.tenure.get_or_insert_with(|| env.random()));
-            let all = Span::default();
-            let applied = || {
-                replicas
-                    .overlapping(&all)
-                    .map(|it| (&it.shape().span, it.summary.stamp.min(Stamp::end_of(ask.through))))
-            };
-            let stretches = if ask.wants_stretches {
-                records.stretches(ask.filed_after, applied())
-            } else {
-                Packed::default()
-            };
-            let answer = move |(rows, last)| FeedMessage::Rows { nonce, tenure, stretches, rows, last };
-            let task = records.read(ask).map(move |page| Done::Fed(to, answer(page).into()));
-            drop(records);
-            self.reading += 1;
-            executor.spawn(task);
+        while let Some((to, ask)) = self.asked.pop_front_if(|_| self.reading.is_none()) {
+            match self.sent.get(&to.id) == Some(&ask.nonce) {
+                true => executor.services.outgoing.out.send(to, FeedMessage::Sent { nonce: ask.nonce }),
+                false => self.read_page(executor, to, ask),
+            }
         }
     }
 
+    /// The tenure of the records that are filed after this beat.
+    fn tenure(&mut self, env: &Env, filed_after: Beat) -> u64 {
+        *self.tenure.get_or_insert_with(|| env.random())
+            ^ u64::from(env.local.records.borrow().has_all_after(filed_after))
+    }
+
+    fn read_page(&mut self, executor: &mut Executor, to: Peer, ask: Box<AskRows>) {
+        let (Executor { env, replicas, .. }, nonce) = (&*executor, ask.nonce);
+        let (tenure, all) = (self.tenure(env, ask.filed_after), Span::default());
+        let mut records = env.local.records.borrow_mut();
+        let applied = replicas.overlapping(&all).map(|it| {
+            let end =
+                if has_unlogged_doubt(executor, it) { Stamp::default() } else { Stamp::end_of(ask.through) };
+            (&it.shape().span, it.summary.stamp.min(end), &it.summary.overruled[..])
+        });
+        let stretches = ask
+            .wants_stretches
+            .then_some(applied)
+            .map(|it| records.stretches(ask.filed_after, it))
+            .unwrap_or_default();
+        let custody = records.custody(ask.through);
+        let answer = move |(rows, last)| FeedMessage::Rows { nonce, tenure, custody, stretches, rows, last };
+        self.reading = Some(ask.filed_after);
+        let task = records.read(ask).map(move |page| Done::Fed(to, answer(page).into()));
+        drop(records);
+        executor.spawn(task);
+    }
+
+    /// A page may lack the records that were dropped while it was read. Its feeder will ask for such a one again.
     pub fn send_page(&mut self, executor: &mut Executor, to: Peer, page: FeedMessage) {
-        self.reading -= 1;
-        executor.services.outgoing.out.send(to, page);
+        if let (Some(filed_after), &FeedMessage::Rows { nonce, tenure, .. }) = (self.reading.take(), &page)
+            && tenure == self.tenure(&executor.env, filed_after)
+        {
+            self.sent.insert(to.id, nonce);
+            executor.services.outgoing.out.send(to, page);
+        }
     }
 
-    /// How long ago the archive last took a beat, as far as this node knows. `None` while the feed is off.
+    /// How long ago the archive's last beat ended, as far as this node knows. `None` while the feed is off.
     pub fn lag_ms(&self, env: &Env) -> Option<Millis> {
-        self.archived.map(|(_, at_ms)| env.now() - at_ms)
+        self.lag.map(|(lag_ms, at_ms)| lag_ms + (env.now() - at_ms))
+    }
+
+    /// Whether a feeder is taking the records. Dropping them now would make a gap, and the wait for that the next one.
+    fn is_being_read(&self, now_ms: Millis) -> bool {
+        now_ms - self.asked_ms < FEEDER_ASKS_MS
+            && self.furthest.as_ref().is_some_and(|(_, at_ms)| now_ms - at_ms < FEEDER_ADVANCES_MS)
     }
 
     /// Called each second.
@@ -178,11 +235,12 @@ impl Feed {
         if !env.keeps_records() {
             return;
         }
-        self.archived.get_or_insert((0, env.now()));
-        let lag_ms = self.lag_ms(env).unwrap_or(0);
-        if lag_ms >= FEED_STALLED_MS && env.now() >= self.reports_at_ms {
+        let archived_ms = *env.local.records.get_mut().past.archived_ms.get_or_insert(env.clock.unix_ms);
+        self.lag.get_or_insert((env.clock.unix_ms.saturating_sub(archived_ms), env.now()));
+        let still_ms = env.now() - self.archived.get_or_insert((0, env.now())).1;
+        if still_ms >= FEED_STALLED_MS && env.now() >= self.reports_at_ms {
             self.reports_at_ms = env.now() + FEED_STALLED_MS;
-            let detail = format!("no feeder has archived a beat for {} s", lag_ms / 1000);
+            let detail = format!("no feeder has archived a beat for {} s", still_ms / 1000);
             let report =
                 Report { culprit: None, ..Report::observed(Kind::FeedStalled, env.me, None, detail) };
             env.chain.report(env.clock, report);
@@ -191,7 +249,9 @@ impl Feed {
         let bytes = env.local.records.get_mut().bytes();
         let is_short = || env.local.disk_full || bytes > services.store.usage().free_bytes;
         let why = match bytes {
-            1.. if kept_ms >= env.chain.charter().keep_feed_ms => "`keep_feed` has passed",
+            1.. if kept_ms >= env.chain.charter().keep_feed_ms && !self.is_being_read(env.now()) => {
+                "`keep_feed` has passed"
+            }
             SPARED_FEED_BYTES.. if is_short() => "its disk is short of space",
             _ => return,
         };
@@ -211,9 +271,13 @@ fn copies<'a>(executor: &'a Executor, close: &Close) -> Vec<&'a State> {
         Vec::from_iter(asked.take(executor.env.chain.map().range_count() * 2 + close.spans.len()));
     copies.sort_by_key(|it| &it.shape().span.start);
     copies.dedup_by_key(|it| it.range());
-    // Its stamps may have gone back, and its log does not show that yet.
-    copies.retain(|it| !executor.replicas.get(it.range()).is_some_and(|it| it.has_unlogged_doubt()));
+    copies.retain(|it| !has_unlogged_doubt(executor, it));
     copies
+}
+
+/// Its stamps may have gone back, and its log does not show that yet.
+fn has_unlogged_doubt(executor: &Executor, copy: &State) -> bool {
+    executor.replicas.get(copy.range()).is_some_and(|it| it.has_unlogged_doubt())
 }
 
 fn standing(copy: &State) -> Standing {

@@ -549,8 +549,12 @@ pub const IDLE_ROUTERS_TURN: usize = 5;
 pub const MAX_FEED_PAGE_BYTES: usize = 4 << 20;
 /// Records leave the memory this many at a time, which takes some 50 µs.
 pub const FEED_CHUNK_BYTES: usize = 64 << 10;
-/// Pages that are read at once. They share their threads with clients' listings.
-pub const MAX_FEED_READS: usize = 1;
+/// The beats for which it remembers having listed its copies. An idle archive's last cut is up to 60 beats old.
+pub const REMEMBERED_BEATS: usize = 256;
+/// Records outlast `keep_feed` while a feeder asks for them this often, which is more than its longest pause.
+pub const FEEDER_ASKS_MS: Millis = 5_000;
+/// But only if it gets further this often, which is more than it waits before it goes on after a gap.
+pub const FEEDER_ADVANCES_MS: Millis = 90_000;
 /// Feeders' questions that may wait. Each feeder has one of each kind.
 pub const MAX_FEED_QUESTIONS: usize = 256;
 /// The copies that have left or taken images, and whose records it still vouches for. Each checkpoint writes this list.

@@ -2,6 +2,7 @@
 
 use countersign_types::block::Head;
 use countersign_types::feed::{Beat, Stamp};
+use countersign_types::report::{Kind, Report};
 use countersign_types::seal::{Key, Tag};
 use countersign_types::wire::client::Stamped;
 use countersign_types::{Hash, Machine, Now, Outbox, Peer};
@@ -26,6 +27,12 @@ impl Router {
     pub fn draw(&self) -> u64 {
         let Hash(hash) = Hash::of("draw", &(self.session, self.ticks));
         u64::from_le_bytes(hash.as_chunks().0[0])
+    }
+
+    /// Raises a feeder's alert.
+    pub fn report_gap(&mut self, now: Now, detail: String) {
+        let report = Report::observed(Kind::FeedGap, self.chain.identity().id, None, detail);
+        self.chain.report(now, report, false);
     }
 
     /// For a head that a node has named in a message to the router's owner.

@@ -64,6 +64,7 @@ impl World<'_> {
                     archive.unfinished.push_back(Unfinished { cut: cut.clone(), shares: vec![None; count] });
                     self.trace(format_args!("feed: {cut:?}"));
                 }
+                Event::Rival(beat) => return Err(format!("a feeder finds another archive, at beat {beat}")),
                 Event::Records(records) => archive.gathered[index].extend(records),
                 Event::End { cut, gaps } => {
                     let records = std::mem::take(&mut archive.gathered[index]);

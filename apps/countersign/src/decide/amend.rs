@@ -126,6 +126,10 @@ impl Amendment {
             Self::Replace { name, entry } => {
                 named(&mut next, name)?.standing = Standing::Retired;
                 admit(&mut next, std::slice::from_ref(entry))?;
+                let successor = next.with_role(Role::Reader).find(|&id| was.member(id).is_none());
+                if successor.is_some() && next.feeders.remove(&serving(was, name)?) {
+                    next.feeders.extend(successor);
+                }
             }
             Self::Revoke(processes) => {
                 for at in processes.members(was)?.into_iter().map(|id| usize::from(id.0)) {
@@ -214,7 +218,8 @@ fn change_holders(
     remove: &[String],
 ) -> Result<()> {
     for name in remove {
-        holders.remove(&serving(charter, name)?);
+        let listed = holders.iter().copied().find(|&id| charter.name(id) == name);
+        holders.remove(&listed.map_or_else(|| serving(charter, name), Ok)?);
     }
     for name in add {
         holders.insert(serving(charter, name)?);

@@ -1,5 +1,7 @@
 //! What only the nodes can say against their retirement.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use countersign_chain::Lineage;
 use countersign_rules::{Entry, Map};
@@ -9,6 +11,8 @@ use countersign_types::{Charter, ProcessId, Role, Standing};
 
 use super::proposal::charter_in;
 use crate::inspect::{Overview, Panel, alerts};
+use crate::limits::*;
+use crate::output::note;
 use crate::setup::slips::Slip;
 
 /// A node that has been repaired around is empty by the map, but keeps dropped writes, and its versions of disputed
@@ -44,6 +48,34 @@ pub fn undrained(map: &Map, next: &Charter) -> Vec<ProcessId> {
     let draining =
         map.charter().serving().filter(|(_, it)| it.standing == Standing::Draining && next.is_change());
     draining.map(|(id, _)| id).filter(|&node| next.role(node).is_none() && map.load(node).held > 0).collect()
+}
+
+/// The feed's records stay on a node that their copies leave, and no feeder asks a retired one. So this waits until the archive
+/// has a beat that ended after the nodes were found empty.
+pub fn await_archive(
+    panel: &mut Panel,
+    map: &Map,
+    next: &Charter,
+    deadline: Instant,
+) -> Result<Option<Slip>> {
+    let (was, since) = (map.charter(), Instant::now());
+    let is_left = |node| next.role(node).is_none() && map.load(node).held == 0;
+    if was.feeders.is_empty() || next.feeders.is_empty() || !was.with_role(Role::Node).any(is_left) {
+        return Ok(None);
+    }
+    note("waiting: the feed's archive may lack records that only those nodes have");
+    while Instant::now() < deadline.max(since + ARCHIVE_WITHIN) {
+        let waited = since.elapsed();
+        if Overview::ask(panel)?
+            .feed_lag_ms()
+            .is_some_and(|ms| Duration::from_millis(ms) + STATS_AGE < waited)
+        {
+            return Ok(None);
+        }
+        std::thread::sleep(WATCH_EVERY);
+    }
+    let text = "the feed is behind, and would lose the records that only those nodes have; start its feeders, and submit it again";
+    Ok(Some(Slip::new("feed-gap", text.to_owned())))
 }
 
 /// A node goes by the charters that it has seen, and may have missed the end of a drain.

@@ -113,6 +113,10 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
             }
             let has_waited = await_turn(&mut panel, &mut ledger, next, follows_a_step, started + within)
                 .with_context(|| format!("step {number} of {steps} must wait"))?;
+            if !is_rebuild && matches!(decision, Entry::Amendment(_)) {
+                let slip = retirement::await_archive(&mut panel, ledger.map(), next, started + within)?;
+                allowed.check(slip.as_slice())?;
+            }
             if has_waited || done > first {
                 check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
             }

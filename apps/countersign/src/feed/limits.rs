@@ -31,6 +31,9 @@ pub const EVENTS_QUEUED: usize = 4;
 pub const LOOK_AT_WORK_EVERY: Duration = Duration::from_millis(50);
 /// A first feeder that another has displaced takes over again once the archive has stood still for this long.
 pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(10);
+/// So the one at work shows this often that it is busy with a long beat, and the other looks this often.
+pub const SHOW_BUSY_EVERY: Duration = Duration::from_secs(2);
+pub const LOOK_AT_OTHERS_EVERY: Duration = Duration::from_millis(500);
 /// After the store has failed.
 pub const START_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A feeder that has finished no beat for this long is not ready, and says why in its log.
@@ -41,7 +44,7 @@ pub const STALLED_AFTER: Duration = Duration::from_secs(10);
 /// A feeder that serves consumers looks this often for manifests that another has written.
 pub const LOOK_AT_END_EVERY: Duration = Duration::from_millis(100);
 /// And this often it lists the archive, which may have been pruned past the last manifest that it knows.
-pub const LIST_EVERY: Duration = Duration::from_secs(60);
+pub const LIST_EVERY: Duration = Duration::from_secs(10);
 /// Decoded records, for a few seconds of a busy cluster. Consumers that keep up share them.
 pub const CACHED_PIECE_BYTES: u64 = 512 << 20;
 pub const CACHED_MANIFESTS: usize = 1_024;
@@ -56,7 +59,7 @@ pub const RECORDS_PER_TURN: u64 = 2_048;
 pub const SEARCH_FOR: Duration = Duration::from_secs(1);
 /// A reply ends with the entry that takes it past this.
 pub const REPLY_BYTES: usize = 32 << 20;
-/// While replies that consumers have yet to take hold this much, new ones are small.
+/// What all large replies may hold, until consumers have taken them. Others are small meanwhile, or wait.
 pub const UNSENT_BYTES: usize = 256 << 20;
 pub const SMALL_REPLY_BYTES: usize = 256 << 10;
 /// A consumer that takes none of its reply for this long is dropped.

@@ -2,8 +2,6 @@
 
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
@@ -14,18 +12,19 @@ use countersign_resp::feed::{Consumer, Entries, Next, Query};
 use futures_util::future::{Either, select};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::limits::*;
-use super::streams::Streams;
+use super::streams::{Refusal, Streams};
 use crate::monitor::connections::{self, LoggedIn, Socket};
 
 pub struct Server {
     streams: Arc<Streams>,
     service: Mutex<Service>,
     tls: Mutex<Option<Tls>>,
-    /// In the replies that consumers have yet to take.
-    unsent_bytes: AtomicUsize,
+    /// The bytes that are left for large replies, from when their search begins until consumers have taken them.
+    room: Arc<Semaphore>,
 }
 
 impl Server {
@@ -48,8 +47,12 @@ impl Server {
         // Accepted sockets inherit these. A consumer may wait for ever, so only the second finds one whose machine is gone.
         SockRef::from(&listener).set_tcp_nodelay(true)?;
         SockRef::from(&listener).set_keepalive(true)?;
-        let server =
-            Arc::new(Self { streams, service: service.into(), tls: tls.into(), unsent_bytes: 0.into() });
+        let server = Arc::new(Self {
+            streams,
+            service: service.into(),
+            tls: tls.into(),
+            room: Semaphore::new(UNSENT_BYTES).into(),
+        });
         let serve = server.clone().serve(listener, spare_descriptors.clamp(1, MAX_CONSUMERS));
         std::thread::Builder::new()
             .name("consumers".into())
@@ -69,7 +72,7 @@ impl Server {
                 consumer,
                 input: Vec::new(),
                 output: Vec::new(),
-                counted: 0,
+                room: None,
             }
             .converse(logged_in)
         };
@@ -93,8 +96,8 @@ struct Connection {
     consumer: Consumer,
     input: Vec<u8>,
     output: Vec<u8>,
-    /// Its part of the server's unsent bytes.
-    counted: usize,
+    /// Its part of the server's.
+    room: Option<OwnedSemaphorePermit>,
 }
 
 /// Each of these returns `None` once the connection is over. A client's faults are its own affair, so they are not reported.
@@ -127,41 +130,43 @@ impl Connection {
 
     async fn send(&mut self) -> Option<()> {
         let output = std::mem::take(&mut self.output);
-        self.count(output.len());
+        let _room = self.room.take().and_then(|mut it| it.split(it.num_permits().min(output.len())));
         for chunk in output.chunks(SMALL_REPLY_BYTES) {
             timeout(TAKE_REPLY_WITHIN, self.socket.write_all(chunk)).await.ok()?.ok()?;
         }
-        self.count(0);
         timeout(TAKE_REPLY_WITHIN, self.socket.flush()).await.ok()?.ok()
-    }
-
-    fn count(&mut self, bytes: usize) {
-        self.server
-            .unsent_bytes
-            .fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.counted, bytes)), Relaxed);
     }
 
     async fn read(&mut self, mut query: Query) -> Option<()> {
         let (server, started) = (self.server.clone(), Instant::now());
         let mut newest = server.streams.newest.subscribe();
         loop {
+            // An `XREAD` makes do with a small reply, so half of the room is kept for `XRANGE`.
+            if !query.is_range() && server.room.available_permits() > UNSENT_BYTES / 2 {
+                self.room = server.room.clone().try_acquire_many_owned(REPLY_BYTES as u32).ok();
+            }
             let Some(mut found) = self.consumer.begin(&mut server.service(), &query, &mut self.output) else {
                 return Some(());
             };
-            let max_bytes = if server.unsent_bytes.load(Relaxed) < UNSENT_BYTES {
-                REPLY_BYTES
-            } else {
-                SMALL_REPLY_BYTES
-            };
-            if let Err(refusal) = server.streams.fill(&mut query, &mut found, max_bytes).await {
-                self.consumer.refuse(refusal.to_string(), &mut self.output);
-                return Some(());
+            let max_bytes = if self.room.is_some() { REPLY_BYTES } else { SMALL_REPLY_BYTES };
+            match server.streams.fill(&mut query, &mut found, max_bytes).await {
+                Ok(()) => {}
+                Err(Refusal::TooLarge(_)) if self.room.is_none() => {
+                    drop(found);
+                    self.room = Some(server.room.clone().acquire_many_owned(REPLY_BYTES as u32).await.ok()?);
+                    continue;
+                }
+                Err(refusal) => {
+                    self.consumer.refuse(refusal.to_string(), &mut self.output);
+                    return Some(());
+                }
             }
             let left = query.wait.saturating_sub(started.elapsed());
             if left.is_zero() || !found.iter().all(Entries::is_empty) {
                 self.consumer.answer(&query, &found, &mut self.output);
                 return Some(());
             }
+            self.room = None;
             // Reading shows if the consumer hangs up.
             if let Ok(Either::Right((None, _))) =
                 timeout(left, select(pin!(newest.changed()), pin!(self.receive()))).await
@@ -169,11 +174,5 @@ impl Connection {
                 return None;
             }
         }
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.count(0);
     }
 }

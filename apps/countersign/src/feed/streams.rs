@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use countersign_resp::feed::{Entries, EntryId, Query, Start};
+use countersign_types::{Bytes, Hash};
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
 
@@ -18,6 +19,8 @@ pub struct Streams {
     pub newest: watch::Sender<Option<Arc<Stored>>>,
     /// How many of each share's records come up to an entry. Without it, a beat is merged again from its start.
     positions: Cache<EntryId, Vec<u64>>,
+    /// How far a search with this filter has got from an entry, and found nothing. Its client may give up, and ask again.
+    searched: Cache<(Hash, EntryId), EntryId>,
     scans: Semaphore,
 }
 
@@ -36,12 +39,21 @@ pub enum Refusal {
     TooLarge(usize),
     #[error("FEEDUNREADABLE {0:#}")]
     Unreadable(#[from] anyhow::Error),
+    /// Names the one of several streams that it is about.
+    #[error("{}", .1.to_string().replacen(' ', &format!(" in {} ", .0.escape_ascii()), 1))]
+    Within(Bytes, Box<Self>),
 }
 
 impl Streams {
     pub fn new(archive: Archive) -> Self {
         let (positions, scans) = (Cache::new(CACHED_POSITIONS), Semaphore::new(SCANS_AT_ONCE));
-        Self { archive: archive.with_caches(), newest: watch::Sender::new(None), positions, scans }
+        Self {
+            archive: archive.with_caches(),
+            newest: watch::Sender::new(None),
+            positions,
+            searched: Cache::new(CACHED_POSITIONS),
+            scans,
+        }
     }
 
     /// Wakes the consumers that wait, if this manifest is news.
@@ -51,8 +63,8 @@ impl Streams {
             .send_if_modified(|known| (number(&found) > number(known)).then(|| *known = found).is_some());
     }
 
-    /// Finds the manifests that other feeders write. It never ends.
-    pub async fn follow(&self) {
+    /// Finds the manifests that other feeders write.
+    pub async fn follow(&self) -> ! {
         let (mut listed, mut was_failing) = (Instant::now(), false);
         loop {
             if listed.elapsed() > LIST_EVERY {
@@ -124,14 +136,38 @@ impl Streams {
             through: query.through.unwrap_or(EntryId::MAX).min(newest.mark()),
             until: (!query.is_range()).then(|| Instant::now() + SEARCH_FOR),
         };
-        for (stream, entries) in query.streams.iter().zip(found) {
-            match self.scan(stream.start, &newest, &bounds, entries).await {
-                // The next `XREAD` begins at the trouble, and reports it. But a short `XRANGE` would pass for all there is.
-                Err(_) if !entries.is_empty() && !query.is_range() => {}
-                scanned => scanned?,
+        // Those that are furthest behind go first, so each has its turn though a reply may have no room for all.
+        let (mut streams, mut bytes, mut first_filled) =
+            (Vec::from_iter(query.streams.iter().zip(found)), 0, None);
+        let mut trouble = None;
+        streams.sort_by_key(|(stream, _)| stream.start);
+        for (stream, entries) in streams {
+            let scanned = self.scan(stream.start, &newest, &bounds, entries).await;
+            first_filled = first_filled.or((!entries.is_empty()).then_some(stream.start));
+            match scanned {
+                Ok(()) => {}
+                // A short `XRANGE` would pass for all there is.
+                Err(refusal) if query.is_range() => return Err(refusal),
+                // A later `XREAD` begins at the trouble, and reports it.
+                Err(_) if !entries.is_empty() => {}
+                Err(refusal) => _ = trouble.get_or_insert((stream, refusal)),
+            }
+            bytes += entries.bytes();
+            if bytes > max_bytes {
+                break;
             }
         }
-        Ok(())
+        let Some((stream, refusal)) = trouble else { return Ok(()) };
+        let precedes = |start| match refusal {
+            Refusal::Gap(_, id) | Refusal::Pruned(id) => start < Start::After(id),
+            _ => start <= stream.start,
+        };
+        match query.streams.len() {
+            // Every stream first gets what it has before the trouble, since all may then go on from the id that is named.
+            _ if first_filled.is_some_and(precedes) => Ok(()),
+            1 => Err(refusal),
+            _ => Err(Refusal::Within(stream.name.clone(), refusal.into())),
+        }
     }
 
     async fn scan(
@@ -188,7 +224,8 @@ impl Streams {
         bounds: &Bounds,
         entries: &mut Entries,
     ) -> Result<EntryId, Refusal> {
-        let _turn = self.scans.acquire().await;
+        let (_turn, search) = (self.scans.acquire().await, (entries.filter(), after));
+        let after = self.searched.get(&search).filter(|it| *it <= bounds.through).unwrap_or(after);
         let taken = if manifest.shares.len() == 1 {
             vec![after.place]
         } else {
@@ -208,6 +245,13 @@ impl Streams {
                 None => break,
             }
             if id.place % RECORDS_PER_TURN == 0 {
+                if id > after && bounds.until.is_some_and(|until| Instant::now() > until) {
+                    self.positions.insert(id, records.taken());
+                    if !entries.is_empty() {
+                        return Ok(id);
+                    }
+                    self.searched.insert(search, id.max(self.searched.get(&search).unwrap_or(id)));
+                }
                 tokio::task::yield_now().await;
             }
         }

@@ -187,6 +187,13 @@ fn a_consumer_is_stopped_at_a_gap_at_damage_and_at_what_was_pruned() {
         assert_eq!(read("0").await, "1-1 1-2 2-1 2-2");
         let gap = "FEEDGONE the next changes are not all there (lost); to go on without those, read from 3-0";
         assert_eq!([read("2-2").await, outline(&streams, "XRANGE feed: 2 4").await], [gap; 2]);
+        for line in ["XRANGE feed: 3 3", "XRANGE feed: 3-1 +", "XRANGE feed: (3 4", "XREAD STREAMS feed: 3"] {
+            assert_eq!(outline(&streams, line).await, gap, "{line}");
+        }
+        let both =
+            async |ids| outline(&streams, &format!("XREAD COUNT 1 STREAMS feed:k feed:quiet {ids}")).await;
+        assert_eq!(both("1-1 2-2").await, "1-2");
+        assert_eq!(both("4-1 2-2").await, gap.replacen(' ', " in feed:quiet ", 1));
         assert_eq!(read("3-0").await, "3-1 3-2 4-1 4-2 5-1");
         for beat in 1_000..1_100 {
             let expected = if matches!(beat, 1_049 | 1_050) {

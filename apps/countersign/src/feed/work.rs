@@ -3,15 +3,17 @@
 //! The first feeder stores an *order*. Each of the others gathers its share of that, and stores a *receipt*. A receipt names
 //! its order by hash, so one from before a restart never passes for part of a later beat. The first feeder then adds the manifest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use countersign_feeder::Cut;
-use countersign_types::{Hash, Signable};
+use countersign_types::{Hash, ProcessId, Signable};
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archive, Stored};
 use super::manifest::Share;
+use super::signed::{Opened, Signer};
 
 pub const WORK: &str = "work";
 const ORDER: &str = "order-";
@@ -39,6 +41,21 @@ impl Signable for Order {
     const PURPOSE: &'static str = "feed-order";
 }
 
+/// An order, and then its cut's witnesses. Earlier releases stored the order alone.
+#[derive(Serialize, Deserialize)]
+struct Witnessed(Order, BTreeSet<ProcessId>);
+
+impl Signable for Witnessed {
+    const PURPOSE: &'static str = "feed-order-2";
+}
+
+impl Order {
+    pub fn signed(self, signer: &Signer) -> Vec<u8> {
+        let witnesses = self.cut.witnesses.clone();
+        signer.sign(&Witnessed(self, witnesses))
+    }
+}
+
 impl Signable for Receipt {
     const PURPOSE: &'static str = "feed-receipt";
 }
@@ -55,11 +72,27 @@ pub fn receipt_name(order_name: &str, index: u32) -> String {
     format!("{order_name}.{index}")
 }
 
+/// During a long beat the first feeder keeps changing this object, so that a spare does not take over.
+pub fn busy_name(number: u64) -> String {
+    format!("{}/busy", folder(number))
+}
+
 impl Archive {
+    pub async fn order(&self, name: &str) -> Result<Option<(Opened<Order>, Hash)>> {
+        let join = |(Opened { value: Witnessed(mut value, witnesses), cluster, signer }, hash)| {
+            Arc::make_mut(&mut value.cut).witnesses = witnesses;
+            (Opened { value, cluster, signer }, hash)
+        };
+        match self.read(name).await {
+            Ok(found) => Ok(found.map(join)),
+            Err(error) => self.read(name).await.or(Err(error)),
+        }
+    }
+
     /// Where the newest manifest's beat ends.
     pub async fn cut_of(&self, newest: &Stored) -> Result<Arc<Cut>> {
         let name = order_name(newest.number, newest.order);
-        let found = self.read::<Order>(&name).await?.filter(|(_, hash)| *hash == newest.order);
+        let found = self.order(&name).await?.filter(|(_, hash)| *hash == newest.order);
         Ok(found.with_context(|| format!("{} is damaged: {name} is missing", self.vault))?.0.value.cut)
     }
 
@@ -72,7 +105,7 @@ impl Archive {
         Ok(names.iter().filter(is_open).cloned().collect())
     }
 
-    pub async fn receipt(&self, number: u64, order: Hash, index: u32) -> Result<Option<Share>> {
+    pub async fn receipt(&self, number: u64, order: Hash, index: u32) -> Result<Option<Opened<Receipt>>> {
         let name = receipt_name(&order_name(number, order), index);
         let Some((receipt, _)) = self.read::<Receipt>(&name).await? else { return Ok(None) };
         ensure!(
@@ -80,7 +113,7 @@ impl Archive {
             "{name} of {} belongs elsewhere",
             self.vault
         );
-        Ok(Some(receipt.value.share))
+        Ok(Some(receipt))
     }
 
     pub async fn clear_work(&self, number: u64) -> Result<()> {

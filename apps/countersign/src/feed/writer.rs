@@ -3,19 +3,23 @@
 //!
 //! The archive is its only state. After any trouble it reads that again, and has the feeder start again from there.
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::{read_text, write_private};
 use countersign_feeder::{Cut, Event};
 use countersign_resp::feed::EntryId;
-use countersign_types::feed::{self, Gap};
-use countersign_types::{Hash, Millis};
-use tokio::sync::mpsc;
+use countersign_types::feed::{self, Beat, Gap};
+use countersign_types::{Hash, Millis, PublicKey};
+use futures_util::future::select;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
 use super::archive::{Archive, End};
@@ -37,6 +41,8 @@ pub enum Note {
         events: mpsc::Sender<Event>,
     },
     Archived(Arc<Cut>),
+    /// The archive has a gap, as these words say.
+    Gap(String),
     /// Whether the writer is doing its job.
     Verdict(Result<(), &'static str>),
 }
@@ -44,12 +50,21 @@ pub enum Note {
 pub struct Writer {
     pub streams: Arc<Streams>,
     pub signer: Signer,
+    /// The keys that the charter's feeders have now. No other may give an order, or fill one.
+    pub feeders: watch::Receiver<Vec<PublicKey>>,
     pub share: feed::Share,
     pub recipients: Vec<String>,
     /// A file with the number and the hash of the last manifest that this feeder has added.
     pub reached: PathBuf,
     pub tell: Box<dyn Fn(Note) + Send>,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "nodes keep their records for another archive, which has taken them through beat {0}; give the right --to, or to go on \
+     here without those, stop that archive's feeders and add --give-up-through {0}"
+)]
+struct Rival(Beat);
 
 /// An order that is on its way to the store.
 struct Posted {
@@ -65,7 +80,12 @@ impl Writer {
 
     /// Refuses an archive that this feeder must not add to.
     pub async fn check(&self) -> Result<()> {
-        let (archive, newest) = (self.archive(), self.archive().end(End::Newest).await?);
+        // Its charter may not have the newest feeder's key yet.
+        let archive = Archive::new(self.archive().vault.clone(), Default::default());
+        let newest = archive.end(End::Newest).await?;
+        if let Some(cluster) = newest.as_ref().map(|it| it.cluster).filter(|it| *it != self.signer.cluster) {
+            bail!("{} is of the cluster {cluster}; give each cluster an archive of its own", archive.vault);
+        }
         let reached =
             self.reached.exists().then(|| anyhow::Ok(serde_json::from_str(&read_text(&self.reached)?)?));
         let reached =
@@ -96,10 +116,7 @@ impl Writer {
             if error.is::<Displaced>() {
                 tracing::warn!("{Displaced}; this one takes over if that stops");
                 (self.tell)(Note::Verdict(Ok(())));
-                let mut newest = self.streams.newest.subscribe();
-                let moves =
-                    async { while tokio::time::timeout(TAKE_OVER_AFTER, newest.changed()).await.is_ok() {} };
-                futures_util::future::select(Box::pin(moves), Box::pin(self.streams.follow())).await;
+                select(pin!(self.await_standstill()), pin!(self.streams.follow())).await;
             } else {
                 tracing::error!(
                     error = format!("{error:#}"),
@@ -111,28 +128,71 @@ impl Writer {
         }
     }
 
+    /// Returns once the archive has shown no sign of a first feeder at work for a while.
+    async fn await_standstill(&self) {
+        let (mut seen, mut since) = (None, Instant::now());
+        while since.elapsed() < TAKE_OVER_AFTER {
+            let number = self.streams.newest.borrow().as_ref().map_or(0, |it| it.number + 1);
+            let busy = self.archive().vault.read(&work::busy_name(number), 64).await.unwrap_or_default();
+            if seen.replace((number, busy.clone())) != Some((number, busy)) {
+                since = Instant::now();
+            }
+            tokio::time::sleep(LOOK_AT_OTHERS_EVERY).await;
+        }
+    }
+
+    /// It never ends. While it waits for the nodes it shows nothing, since a spare might reach them.
+    async fn show_busy<T>(&self, number: u64, waits_since: &Cell<Option<Instant>>) -> T {
+        loop {
+            tokio::time::sleep(SHOW_BUSY_EVERY).await;
+            if waits_since.get().is_none_or(|it| it.elapsed() < SHOW_BUSY_EVERY) {
+                let random = countersign_credentials::random::<8>().to_vec();
+                _ = self.archive().vault.write(&work::busy_name(number), random).await;
+            }
+        }
+    }
+
     fn start(&self, last: Option<Arc<Cut>>, cut: Option<Arc<Cut>>) -> Events {
         let (events, receiver) = mpsc::channel(EVENTS_QUEUED);
         (self.tell)(Note::Start { last, cut, events });
-        Events { receiver, cuts: VecDeque::new() }
+        Events { receiver, cuts: VecDeque::new(), waits_since: Rc::default() }
     }
 
     /// The first feeder's part.
     async fn lead(&self) -> Result<Infallible> {
         self.check().await?;
-        let streams = self.streams.clone();
-        let (archive, mut term) = (&streams.archive, Term::claim(&streams.archive).await?);
+        let mut term = Term::claim(self.archive()).await?;
+        let Err(error) = self.add_beats(&mut term).await;
+        // A feeder that has displaced this one takes the records too.
+        if error.is::<Rival>() {
+            term.check().await?;
+        }
+        Err(error)
+    }
+
+    fn report_gap(&self, term: &Term) {
+        if let Some((beat, gap)) = term.newest.as_ref().and_then(|it| Some((it.beat, it.gap()?))) {
+            tracing::error!(gap, beat, "the feed has a gap; take a backup");
+            (self.tell)(Note::Gap(format!("the archive has a gap at beat {beat}: {gap}")));
+        }
+    }
+
+    async fn add_beats(&self, term: &mut Term<'_>) -> Result<Infallible> {
+        let (streams, archive) = (&self.streams, self.archive());
+        self.report_gap(term);
         let mut last = match &term.newest {
             Some(newest) => Some(archive.cut_of(newest).await?),
             None => None,
         };
         let (mut events, mut pace) = (self.start(last.clone(), None), IdlePace::default());
         loop {
-            let (cut, number) = (events.next_cut().await, term.next_number());
+            let (cut, number) = (events.next_cut().await?, term.next_number());
             let from = last.replace(cut.clone()).unwrap_or_else(|| cut.clone());
             let busy_from = (!cut.is_idle_since(&from)).then_some(&from);
             let posted = (busy_from.is_some() || pace.is_due()).then(|| self.post(number, busy_from, &cut));
-            let own = events.next_share(Packer::new(&archive.vault, number, &self.recipients)?).await?;
+            let (packer, waits_since) =
+                (Packer::new(&archive.vault, number, &self.recipients)?, events.waits_since.clone());
+            let own = first_of(events.next_share(packer), self.show_busy(number, &waits_since)).await?;
             let Some(posted) = posted else {
                 ensure!(own.pieces.is_empty() && own.gaps.is_empty(), "an idle beat has records");
                 continue;
@@ -148,13 +208,12 @@ impl Writer {
                 closed_after: cut.closed_after,
                 order: posted.hash,
                 recipients: self.recipients.clone(),
-                shares: self.all_shares(own, posted, &term).await?,
+                shares: first_of(self.all_shares(own, posted, term), self.show_busy(number, &waits_since))
+                    .await?,
             };
             term.add(manifest.signed(&self.signer)).await?;
             pace.note_manifest(manifest.is_idle());
-            if let Some(gap) = manifest.gap() {
-                tracing::error!(gap, beat = cut.beat, "the feed has a gap; take a backup");
-            }
+            self.report_gap(term);
             (self.tell)(Note::Archived(cut));
             streams.announce(term.newest.clone());
             write_private(
@@ -170,13 +229,14 @@ impl Writer {
     /// Without `from` the beat is idle, and the others have nothing to do.
     fn post(&self, number: u64, from: Option<&Arc<Cut>>, cut: &Arc<Cut>) -> Posted {
         let (shares, recipients) = (from.map_or(1, |_| self.share.count), self.recipients.clone());
-        let signed = self.signer.sign(&Order {
+        let signed = Order {
             number,
             cut: cut.clone(),
             from: from.filter(|_| shares > 1).cloned(),
             shares,
             recipients,
-        });
+        }
+        .signed(&self.signer);
         let (vault, hash) = (self.archive().vault.clone(), manifest::hash(&signed));
         let upload = tokio::spawn(async move { vault.write(&work::order_name(number, hash), signed).await });
         Posted { hash, shares, upload }
@@ -187,7 +247,14 @@ impl Writer {
         let (mut shares, mut since) = (vec![own], Instant::now());
         while let Some(index) = (shares.len() as u32..posted.shares).next() {
             match self.archive().receipt(term.next_number(), posted.hash, index).await? {
-                Some(share) => shares.push(share),
+                Some(receipt) => {
+                    ensure!(
+                        self.is_feeder(receipt.signer),
+                        "a share is signed by {}, which is no feeder's key",
+                        receipt.signer
+                    );
+                    shares.push(receipt.value.share)
+                }
                 None => tokio::time::sleep(LOOK_AT_WORK_EVERY).await,
             }
             if since.elapsed() > STALLED_AFTER {
@@ -200,18 +267,37 @@ impl Writer {
         Ok(shares)
     }
 
+    fn is_feeder(&self, key: PublicKey) -> bool {
+        self.feeders.borrow().contains(&key)
+    }
+
     /// Any other feeder's part.
     async fn help(&self) -> Result<Infallible> {
-        let (archive, mut passed) = (self.archive(), BTreeSet::new());
-        self.streams.announce(archive.end(End::Newest).await?);
+        self.streams.announce(self.archive().end(End::Newest).await?);
+        first_of(self.fill_orders(), async { self.streams.follow().await }).await
+    }
+
+    async fn fill_orders(&self) -> Result<Infallible> {
+        let (archive, mut passed, mut newest) =
+            (self.archive(), BTreeSet::new(), self.streams.newest.subscribe());
+        let mut feeders = self.feeders.clone();
         loop {
             let number = self.streams.look_for_newer().await?.map_or(0, |newest| newest.number + 1);
             let open = BTreeSet::from_iter(archive.open_orders(number, self.share.index).await?);
+            if feeders.borrow_and_update().has_changed() {
+                passed.clear();
+            }
             for name in open.difference(&passed) {
-                if let Some((order, hash)) = archive.read::<Order>(name).await?
+                if let Some((order, hash)) = archive.order(name).await?
                     && self.share.index < order.value.shares
+                    && self.is_feeder(order.signer)
                 {
-                    self.fill(order.value, hash).await?;
+                    // Nodes drop the records once the beat is archived without this feeder.
+                    let overtaken = async {
+                        newest.wait_for(|it| it.as_ref().is_some_and(|it| it.number >= number)).await?;
+                        Ok(())
+                    };
+                    first_of(overtaken, self.fill(order.value, hash)).await?;
                 }
             }
             passed = open;
@@ -236,26 +322,37 @@ impl Writer {
     }
 }
 
+async fn first_of<T>(one: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
+    select(pin!(one), pin!(other)).await.factor_first().0
+}
+
 struct Events {
     receiver: mpsc::Receiver<Event>,
     /// Those that were fixed while an earlier beat was being gathered.
     cuts: VecDeque<Arc<Cut>>,
+    waits_since: Rc<Cell<Option<Instant>>>,
 }
 
 impl Events {
     async fn next(&mut self) -> Event {
-        match self.receiver.recv().await {
+        self.waits_since.set(Some(Instant::now()));
+        let event = self.receiver.recv().await;
+        self.waits_since.set(None);
+        match event {
             Some(event) => event,
             // The process is ending.
             None => std::future::pending().await,
         }
     }
 
-    async fn next_cut(&mut self) -> Arc<Cut> {
-        match self.cuts.pop_front() {
-            Some(cut) => cut,
-            None if let Event::Cut(cut) = self.next().await => cut,
-            None => unreachable!("a beat's cut comes before its records"),
+    async fn next_cut(&mut self) -> Result<Arc<Cut>> {
+        if let Some(cut) = self.cuts.pop_front() {
+            return Ok(cut);
+        }
+        match self.next().await {
+            Event::Cut(cut) => Ok(cut),
+            Event::Rival(beat) => bail!(Rival(beat)),
+            Event::Records(_) | Event::End { .. } => unreachable!("a beat's cut comes before its records"),
         }
     }
 
@@ -266,6 +363,7 @@ impl Events {
         loop {
             match self.next().await {
                 Event::Cut(cut) => self.cuts.push_back(cut),
+                Event::Rival(beat) => bail!(Rival(beat)),
                 Event::Records(records) => packer.add(&records).await?,
                 Event::End { gaps, .. } => {
                     gaps.iter().for_each(|gap| tracing::error!(gap = describe(gap), "records are missing"));

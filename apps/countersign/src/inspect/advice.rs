@@ -401,8 +401,8 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             next: "See that every feeder runs. Its log says what it waits for.",
         },
         Kind::FeedGap => Text {
-            summary: "{who} has dropped records of the change feed that were not archived.",
-            effect: "The feed reports a gap for each range of which too few nodes still have them.",
+            summary: "{who} has given up records of the change feed that were not archived.",
+            effect: "If that is a feeder, the archive has a gap. If it is a node, there will be one where too few others have them.",
             data: (Safe, "The cluster has the writes. Only the feed may lack them."),
             next: "Start the feeders. If they report a gap, take a new backup, and have consumers begin again from it.",
         },

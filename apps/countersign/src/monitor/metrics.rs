@@ -106,7 +106,12 @@ impl Metrics {
         let followed = overview.followed_ms().map(|ms| ([], ms as f64 / 1000.0));
         self.add("standby_timestamp_seconds", "A standby has all writes from before then", [], followed);
         let lag = overview.feed_lag_ms().map(|ms| ([], ms as f64 / 1000.0));
-        self.add("feed_lag_seconds", "The time since the change feed's archive took a beat", [], lag);
+        self.add(
+            "feed_lag_seconds",
+            "The time since the last beat in the change feed's archive ended",
+            [],
+            lag,
+        );
     }
 
     fn processes(&self, overview: &Overview) {

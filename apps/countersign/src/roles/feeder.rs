@@ -1,5 +1,6 @@
 //! `countersign feeder`. This thread runs the links to the nodes. The archive's writer has another, and consumers a third.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -12,8 +13,9 @@ use countersign_gateway::users;
 use countersign_net::{descriptors, now};
 use countersign_resp::Service;
 use countersign_router::Router;
-use countersign_types::{Charter, ClusterId, Machine, Role, feed};
+use countersign_types::{Charter, Machine, PublicKey, Role, feed};
 use signal_hook::consts::SIGHUP;
+use tokio::sync::watch;
 
 use super::log::Log;
 use super::readiness::{Readiness, STOPPING};
@@ -37,6 +39,9 @@ pub struct Args {
     /// The archive: a folder, or s3://BUCKET/PREFIX. All of a cluster's feeders need the same one
     #[arg(long, value_name = "PLACE")]
     to: String,
+    /// Go on in this archive although another has taken the records through this beat. The log names it. This one then lacks those
+    #[arg(long, value_name = "BEAT")]
+    give_up_through: Option<feed::Beat>,
     /// Gather only this share of the records, such as 2/3. The feed needs a feeder for every share
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     share: Share,
@@ -74,16 +79,19 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let mut feeder =
         Feeder::new(Router::open(start, open_files(&disk, &stop)?, now())?, share, None, BEAT_MS);
     feeder.rest();
+    feeder.given_up = args.give_up_through;
 
     let streams = Arc::new(Streams::new(Archive::new(
         crate::http::run(async { Vault::create(&args.to, &args.s3) })?,
         identities,
     )));
-    trust_readers(&streams, me.cluster, feeder.charter());
+    let feeders = watch::Sender::default();
+    trust_feeders(&streams, &feeders, &feeder);
     let ((tell, notes), waker) = (mpsc::channel(), network.waker());
     let writer = Writer {
         streams: streams.clone(),
         signer: Signer { cluster: me.cluster, key: me.key.clone() },
+        feeders: feeders.subscribe(),
         share,
         recipients,
         reached: args.process.folder.data_dir.join("archived"),
@@ -114,12 +122,13 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
                     feeder.archived(&cut);
                     verdict = Ok(());
                 }
+                Note::Gap(detail) => feeder.router.report_gap(now(), detail),
                 Note::Verdict(latest) => verdict = latest,
             }
         }
         if !Arc::ptr_eq(&charter, feeder.charter()) {
             charter = feeder.charter().clone();
-            trust_readers(&streams, me.cluster, &charter);
+            trust_feeders(&streams, &feeders, &feeder);
         }
         if let Some(server) = server.as_ref().filter(|_| reload_wanted.take()) {
             reload(args, server);
@@ -155,10 +164,15 @@ fn pass_on(feeder: &mut Feeder, events: &mut Option<tokio::sync::mpsc::Sender<Ev
 }
 
 /// Old manifests stay, whatever becomes of their feeders' keys and of their places in the charter.
-fn trust_readers(streams: &Streams, cluster: ClusterId, charter: &Charter) {
-    let readers = charter.members.iter().filter(|member| member.role == Role::Reader);
-    let keys = readers.flat_map(|member| member.former_keys.iter().chain([&member.key]));
-    streams.archive.trusted.set(cluster, keys.copied().collect());
+fn trust_feeders(streams: &Streams, present: &watch::Sender<Vec<PublicKey>>, feeder: &Feeder) {
+    let (charter, lineage) = (feeder.charter(), feeder.router.chain().ledger().lineage());
+    let ever =
+        BTreeSet::from_iter((0..=charter.number).flat_map(|number| lineage.as_of(number).feeders.clone()));
+    let members = ever.into_iter().filter_map(|id| charter.member(id));
+    let keys = members.flat_map(|member| member.former_keys.iter().chain([&member.key]));
+    streams.archive.trusted.set(lineage.cluster(), keys.copied().collect());
+    let serving = charter.serving().filter(|(id, _)| charter.feeders.contains(id));
+    present.send_replace(serving.map(|(_, member)| member.key).collect());
 }
 
 fn serve(

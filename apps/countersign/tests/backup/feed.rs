@@ -251,6 +251,7 @@ fn feed_through_bucket(
     }
     let opened = format!("--identity={}", text(&identity));
     source.argv_mut("feeder1").extend([format!("--encrypt-to={}", key.to_public()), opened.clone()]);
+    source.argv_mut("feeder1").push(format!("--give-up-through={}", u64::MAX));
     source.restart(&feeders);
 
     let (mut consumer, mut client) = (Consumer::new(&source), source.client());

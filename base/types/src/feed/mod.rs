@@ -16,10 +16,19 @@ use crate::{Bytes, Charter, ClusterId, Hash, RangeId, Role, Signable, Signed, Sp
 /// A beat's number. Numbers grow, but a feeder that starts again may skip some.
 pub type Beat = u64;
 
+/// Two clusters that each keep a year of beats share some numbers in one case of 35,000.
+const FIRST_BEATS: Beat = 1 << 41;
+
+/// Each cluster counts from a number of its own, so that an id from another's feed means nothing in this one.
+pub fn first_beat(cluster: &ClusterId) -> Beat {
+    let Hash(hash) = Hash::of("first beat", cluster);
+    1 + u64::from_le_bytes(hash.as_chunks().0[0]) % FIRST_BEATS
+}
+
 /// Each amendment allows 2^32 more beats. So a stolen key cannot use up the numbers of the feeder that replaces it.
 #[inline]
 pub fn last_beat(charter: u32) -> Beat {
-    Beat::from(charter) << u32::BITS | Beat::from(u32::MAX)
+    (Beat::from(charter) << u32::BITS | Beat::from(u32::MAX)).saturating_add(FIRST_BEATS)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -120,7 +129,7 @@ pub enum GapReason {
     NotKept,
     #[error("the copies gave different records, and no version had a majority")]
     Differs,
-    #[error("operators let a range go on from copies that may have lacked some of its writes")]
+    #[error("a range went on from copies that may have lacked some of its writes")]
     Overruled,
 }
 

@@ -25,6 +25,7 @@ pub enum FeedMessage {
         nonce: u64,
         head: Head,
         pulse: Pulse,
+        custody: Custody,
         copies: Packed<Standing>,
     },
     AskRows(Box<AskRows>),
@@ -35,10 +36,25 @@ pub enum FeedMessage {
         nonce: u64,
         #[serde(with = "crate::codec::fixed")]
         tenure: u64,
-        stretches: Packed<Stretch>,
+        custody: Custody,
+        stretches: Packed<Offer>,
         rows: Packed<Row>,
         last: Option<Place>,
     },
+    /// Answers a repeat of an `AskRows` whose page has left. It travels behind that page, so a feeder that still waits has lost it.
+    Sent {
+        nonce: u64,
+    },
+}
+
+/// What a node knows of the feed's past.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Custody {
+    /// It has dropped what it filed through this beat, on a feeder's word that an archive has that. `None` if no archive has
+    /// begun since the feed was turned on.
+    pub taken: Option<Beat>,
+    /// Whether its disk knows that it listed its copies for the beat in question: [`Close::last`], or [`AskRows::through`].
+    pub remembers: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +67,8 @@ pub struct Close {
     pub release: Beat,
     /// The archive has every record through this beat.
     pub archived: Beat,
+    /// The beat of the cut before.
+    pub last: Beat,
 }
 
 /// How far a copy is, at some moment after its node has closed a beat.
@@ -94,6 +112,15 @@ pub struct Stretch {
     pub span: Span,
     pub after: Stamp,
     pub through: Stamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub stretch: Stretch,
+    /// The copy is still there, and adds to the stretch as it applies entries.
+    pub may_grow: bool,
+    /// As in that copy's summary.
+    pub overruled: Vec<Overruling>,
 }
 
 /// The records of one entry.

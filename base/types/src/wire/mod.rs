@@ -80,7 +80,7 @@ impl Message {
             Message::Health(_) => Lane::Liveness,
             Message::Replica(message) => message.lane(),
             Message::Chain(message) => message.lane(),
-            Message::Feed(feed::FeedMessage::Rows { .. }) => Lane::Bulk,
+            Message::Feed(feed::FeedMessage::Rows { .. } | feed::FeedMessage::Sent { .. }) => Lane::Bulk,
             Message::Client(_) | Message::Control(_) | Message::Transaction(_) | Message::Feed(_) => {
                 Lane::Normal
             }

@@ -169,6 +169,7 @@ kinds! {
     Feed::Closed:         NODE        => &[Reader],   BATCH;
     Feed::AskRows:        &[Reader]   => NODE,        SMALL;
     Feed::Rows:           NODE        => &[Reader],   PAGE;
+    Feed::Sent:           NODE        => &[Reader],   SMALL;
 }
 
 impl MessageKind {

@@ -86,6 +86,8 @@ pub enum Record<E = Vec<Entry>> {
     Blocks(Bytes),
     /// The node has closed the change feed's beats before this one.
     Pulse(countersign_types::feed::Pulse),
+    /// It is about to tell a feeder how far its copies are, for the cut of this beat.
+    Listed(countersign_types::feed::Beat),
 }
 
 /// What is known about the age of this disk.

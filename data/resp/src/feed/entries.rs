@@ -7,14 +7,15 @@
 //! ```
 
 use countersign_types::feed::{Change, Record};
-use countersign_types::{Bytes, Span, keys};
+use countersign_types::{Bytes, Hash, Span, keys};
+use serde::Serialize;
 
 use super::{EntryId, Stream};
 use crate::frame::{CRLF, blob, number};
 use crate::user::{ANY_TAG, User};
 
 /// The keys that a stream's prefix or one of a user's stands for.
-#[derive(Debug)]
+#[derive(Debug, Serialize)]
 enum Prefix {
     Plain(Bytes),
     AfterAnyTag(Bytes),
@@ -51,22 +52,32 @@ impl Prefix {
         }
     }
 
-    /// The part of `span` that may hold its keys. Across several tags that part holds other keys too, so it is cut at
-    /// the tags of its ends, whose own keys the user may have no right to see.
+    /// The part of `span` that may hold its keys. Across several tags that part holds other keys too. An end that is a key
+    /// which the user may have no right to see moves inward, and never outward, where another prefix may have live keys.
     fn within(&self, span: &Span) -> Span {
         match self {
             Self::Plain(text) => span.intersection(&Span::prefixed(text)),
             Self::AfterAnyTag(rest) => {
-                let cut = |bound: Bytes| {
-                    let Some(tag) = keys::tag(&bound) else { return bound };
-                    let own = Span::prefixed(&[tag, rest].concat());
-                    own.end.into_iter().fold(bound.max(own.start), Bytes::min)
-                };
-                let Span { start, end } = span.intersection(&Span::prefixed(b"{"));
-                let only_tag = keys::tag(&start).filter(|tag| Span::prefixed(tag).end == end);
-                let end =
-                    only_tag.map_or_else(|| end.map(cut), |tag| Span::prefixed(&[tag, rest].concat()).end);
-                Span { start: cut(start), end }
+                let own = |tag: &[u8]| Span::prefixed(&[tag, rest].concat());
+                let Span { mut start, mut end } = span.intersection(&Span::prefixed(b"{"));
+                if let Some(tag) = keys::tag(&start) {
+                    if end == Span::prefixed(tag).end {
+                        end = own(tag).end;
+                    }
+                    start = match own(tag) {
+                        own if own.ends_after(&start) => start.max(own.start),
+                        _ => Span::prefixed(tag).end.expect("a tag ends with a brace"),
+                    };
+                }
+                if let Some(end) = &mut end
+                    && let Some(tag) = keys::tag(end)
+                {
+                    *end = match own(tag) {
+                        own if *end <= own.start => tag.into(),
+                        own => own.end.into_iter().fold(end.clone(), Bytes::min),
+                    };
+                }
+                Span { start, end }
             }
         }
     }
@@ -80,6 +91,11 @@ impl Entries {
         let wanted = Prefix::new(stream.prefix());
         let entries = Self { wanted, readable, count: 0, text: Vec::new(), fields: Fields::default() };
         entries.wants_span(&Span::default()).then_some(entries)
+    }
+
+    /// It is the same for all that keep the same of each record.
+    pub fn filter(&self) -> Hash {
+        Hash::of("feed filter", &(&self.wanted, &self.readable))
     }
 
     pub fn len(&self) -> usize {

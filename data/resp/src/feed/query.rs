@@ -15,14 +15,14 @@ const STREAM_PREFIX: &[u8] = b"feed:";
 /// Each stream takes a pass of its own over the archive.
 const MAX_STREAMS: usize = 64;
 
-/// An entry's beat, and its place in that. Places begin at 1, and are the same in every stream.
+/// An entry's beat, and its place in that. Places begin at 1, and are the same in every stream. A gap lies at place 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EntryId {
     pub beat: u64,
     pub place: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Start {
     /// With the oldest entry that is kept.
     Beginning,
@@ -35,7 +35,7 @@ pub enum Start {
 
 #[derive(Debug)]
 pub struct Stream {
-    pub(super) name: Bytes,
+    pub name: Bytes,
     pub start: Start,
 }
 
@@ -57,6 +57,11 @@ impl EntryId {
     pub fn before(self) -> Self {
         let number = (u128::from(self.beat) << 64 | u128::from(self.place)).saturating_sub(1);
         Self { beat: (number >> 64) as u64, place: number as u64 }
+    }
+
+    /// The id after which to read. Only `BEAT-0`, written out, passes a gap in that beat.
+    fn parse_after(word: &[u8]) -> Result<Self, Frame> {
+        Self::parse(word, 0).map(|id| if word.contains(&b'-') { id } else { id.before() })
     }
 
     /// `place` is what a beat alone stands for.
@@ -144,7 +149,7 @@ impl Query {
         let stream = |(name, id): (&&[u8], &&[u8])| match *id {
             b"$" => Stream::new(name, Start::End),
             b"+" => Stream::new(name, Start::Last),
-            id => Stream::new(name, Start::after(EntryId::parse(id, 0)?)),
+            id => Stream::new(name, Start::after(EntryId::parse_after(id)?)),
         };
         Ok(Self {
             streams: names.iter().zip(ids).map(stream).collect::<Result<_, _>>()?,
@@ -164,8 +169,11 @@ impl Query {
         let after = match words[1] {
             b"-" => EntryId::default(),
             b"+" => EntryId::MAX,
-            [b'(', id @ ..] => EntryId::parse(id, 0)?,
-            id => EntryId::parse(id, 1)?.before(),
+            [b'(', id @ ..] => EntryId::parse_after(id)?,
+            id => match EntryId::parse(id, 0)? {
+                EntryId { beat, place: 1 } => EntryId { beat, place: 0 }.before(),
+                id => id.before(),
+            },
         };
         let through = match words[2] {
             b"-" => EntryId::default(),

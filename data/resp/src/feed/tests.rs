@@ -86,9 +86,31 @@ fn a_purge_names_no_key_that_the_user_may_not_read() {
     let entry = |start, end| format!("7-1 op1 delrange key1 {start} value1 {end}");
     assert_eq!(shown(&[], "{b}", &purge("{a}:secret", "{c}:secret")), entry("{a}:secret", "{c}:secret"));
     assert_eq!(shown(&["{b}:"], "", &purge("{a}:secret", "{c}:secret")), entry("{b}:", "{b};"));
-    assert_eq!(shown(&["{*}:r:"], "", &purge("{a}:secret", "{c}:secret")), entry("{a}:r;", "{c}:r;"));
+    assert_eq!(shown(&["{*}:r:"], "", &purge("{a}:secret", "{c}:secret")), entry("{a~", "{c}:r;"));
     assert_eq!(shown(&["{*}:r:"], "", &purge("{a}", "{a~")), entry("{a}:r:", "{a}:r;"));
     assert_eq!(shown(&["{*}:r:"], "", &purge("{a}:s", "{a}:t")), "");
+}
+
+#[test]
+fn the_spans_that_a_user_is_shown_hold_just_its_keys_that_were_purged() {
+    let tagged = ["{a}", "{ab}", "{b}"]
+        .map(|tag| ["", ":a", ":b", ":b1", ":c", ":e:1", ":z"].map(|it| [tag, it].concat()));
+    let keys = [tagged.concat(), ["", "a", "{", "{a", "{a~", "~"].map(String::from).into()].concat();
+    for prefixes in [&["{*}:b"][..], &["{*}:b", "{*}:e:"], &["{*}:e:", "{ab}"], &["{*}", "a"]] {
+        let has = |prefix: &str, key: &str| match prefix.strip_prefix("{*}") {
+            Some(rest) => key.split_once('}').is_some_and(|(_, after)| after.starts_with(rest)),
+            None => key.starts_with(prefix),
+        };
+        for (start, end) in keys.iter().flat_map(|start| keys.iter().map(move |end| (start, end))) {
+            let purged = Span { start: start.as_bytes().into(), end: Some(end.as_bytes().into()) };
+            let text = shown(prefixes, "", &[Change::Purge(purged)]);
+            let words = Vec::from_iter(text.split(' ').skip(1));
+            for key in keys.iter().filter(|key| prefixes.iter().any(|it| has(it, key))) {
+                let is_shown = words.chunks(6).any(|it| (it[3]..it[5]).contains(&&key[..]));
+                assert_eq!(is_shown, (start..end).contains(&key), "{key} of {start}..{end}: {text}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -98,10 +120,12 @@ fn ids_and_options_mean_what_they_do_in_redis() {
     let after = |beat, place| Start::After(EntryId { beat, place });
     let read = ask("xread block 0 count 5 streams feed: feed:a feed:b feed:c feed:d 0 $ + 7 7-2").unwrap();
     let starts: Vec<_> = read.streams.iter().map(|it| it.start).collect();
-    assert_eq!(starts, [Start::Beginning, Start::End, Start::Last, after(7, 0), after(7, 2)]);
+    assert_eq!(starts, [Start::Beginning, Start::End, Start::Last, after(6, u64::MAX), after(7, 2)]);
     assert_eq!((read.count, read.wait), (5, std::time::Duration::MAX));
     for (line, start, (beat, place)) in [
-        ("XRANGE feed: 7 8", after(7, 0), (8, u64::MAX)),
+        ("XRANGE feed: 7 8", after(6, u64::MAX), (8, u64::MAX)),
+        ("XRANGE feed: 7-1 8", after(6, u64::MAX), (8, u64::MAX)),
+        ("XRANGE feed: (7-0 8", after(7, 0), (8, u64::MAX)),
         ("XRANGE feed: 7-2 8-1", after(7, 1), (8, 1)),
         ("XRANGE feed: (7-2 (8-1", after(7, 2), (8, 0)),
         ("XRANGE feed: 0 8-1", Start::Beginning, (8, 1)),

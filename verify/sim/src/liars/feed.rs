@@ -2,7 +2,7 @@
 
 use countersign_types::feed::{Change, Overruling, Stamp, Tape};
 use countersign_types::wire::client::Stamped;
-use countersign_types::wire::feed::{FeedMessage, Row, Standing, Stretch};
+use countersign_types::wire::feed::{FeedMessage, Offer, Row, Standing, Stretch};
 use countersign_types::{RangeId, Span};
 use rand::RngExt;
 
@@ -55,7 +55,10 @@ impl World<'_> {
                     through: Stamp::end_of(u64::MAX),
                 };
                 match self.random.random_range(0..5) {
-                    0 => *stretches = vec![all].into(),
+                    0 => {
+                        *stretches =
+                            vec![Offer { stretch: all, may_grow: true, overruled: Vec::new() }].into()
+                    }
                     1 => *stretches = Default::default(),
                     2 => *last = Some(Default::default()),
                     3 => return None,

@@ -3,18 +3,20 @@
 //! Each entry's records are one row, filed under the beat that was open when it was applied. The rows and the [`Ledger`] are
 //! part of each checkpoint, and a replay files again what came after. So after a crash they fit the copies' data.
 
+mod past;
 mod rows;
 
 use std::collections::BTreeMap;
 
 use countersign_types::disk::{DiskError, Space, Store};
-use countersign_types::feed::{Beat, BySpan, Pulse, Stamp, Tape};
+use countersign_types::feed::{Beat, BySpan, Overruling, Pulse, Stamp, Tape};
 use countersign_types::wire::Packed;
-use countersign_types::wire::feed::{AskRows, Place, Row, Stretch};
+use countersign_types::wire::feed::{AskRows, Custody, Offer, Place, Row, Stretch};
 use countersign_types::wire::write::InPlace;
 use countersign_types::{Span, codec, keys};
 use serde::{Deserialize, Serialize};
 
+use self::past::Past;
 use crate::limits::*;
 use crate::work::background::Task;
 
@@ -56,6 +58,7 @@ pub struct Records {
     ledger: Option<Ledger>,
     /// All that was filed through this beat is gone.
     released: Beat,
+    pub past: Past,
     most_memory_bytes: usize,
     /// Room to write a record in.
     pub spare: Tape,
@@ -72,9 +75,15 @@ impl Records {
         damage: &[(Space, Span)],
         most_memory_bytes: usize,
     ) -> Result<(Self, Option<Pulse>), DiskError> {
-        let saved = store.get(Space::Kept, LEDGER_KEY)?.and_then(|row| codec::decode(&row).ok());
-        let (ledger, released, pulse) = saved.unwrap_or_default();
-        let mut records = Self { ledger, released, most_memory_bytes, spare: Tape::default() };
+        let from_format_6 = |(ledger, released, pulse): (Option<Ledger>, Beat, _)| {
+            let mut past = Past::default();
+            past.is_claimed = ledger.is_some() && released > 0;
+            (ledger, released, pulse, past)
+        };
+        let decode = |row: &[u8]| codec::decode(row).or_else(|_| codec::decode(row).map(from_format_6)).ok();
+        let saved = store.get(Space::Kept, LEDGER_KEY)?.and_then(|row| decode(&row));
+        let (ledger, released, pulse, past) = saved.unwrap_or_default();
+        let mut records = Self { ledger, released, past, most_memory_bytes, spare: Tape::default() };
         if damage.iter().any(|(space, span)| *space == Space::Kept && span.overlaps(&all_keys())) {
             records.stop(store);
         }
@@ -86,7 +95,8 @@ impl Records {
     pub fn save(&mut self, pulse: Option<&Pulse>, store: &mut dyn Store) {
         self.ledger.iter_mut().for_each(|it| it.filed.save(store));
         if self.is_on() || pulse.is_some() {
-            store.write(Space::Kept, LEDGER_KEY, Some(&codec::encode(&(&self.ledger, self.released, pulse))));
+            let row = codec::encode(&(&self.ledger, self.released, pulse, &self.past));
+            store.write(Space::Kept, LEDGER_KEY, Some(&row));
         }
     }
 
@@ -156,19 +166,37 @@ impl Records {
         self.ledger.iter().flat_map(|it| it.bytes.values()).sum()
     }
 
+    /// Whether it has released nothing that was filed after this beat.
+    pub fn has_all_after(&self, filed_after: Beat) -> bool {
+        filed_after >= self.released
+    }
+
+    pub fn custody(&self, beat: Beat) -> Custody {
+        Custody { taken: self.past.is_claimed.then_some(self.released), remembers: self.past.remembers(beat) }
+    }
+
     /// What it can vouch for to a feeder that reads only what is filed after this beat. Each copy comes with its applied stamp.
     pub fn stretches<'a>(
         &self,
         filed_after: Beat,
-        copies: impl Iterator<Item = (&'a Span, Stamp)>,
-    ) -> Packed<Stretch> {
-        let Some(Ledger { since, ended, .. }) = self.ledger.as_ref().filter(|_| filed_after >= self.released)
+        copies: impl Iterator<Item = (&'a Span, Stamp, &'a [Overruling])>,
+    ) -> Packed<Offer> {
+        let Some(Ledger { since, ended, .. }) =
+            self.ledger.as_ref().filter(|_| self.has_all_after(filed_after))
         else {
             return Packed::default();
         };
-        let present = copies.flat_map(|(span, stamp)| stretches(since, span, stamp));
-        let mut all = Vec::from_iter(present.chain(ended.iter().map(|(_, it)| it.clone())));
-        all.sort_unstable_by(|one, other| one.span.start.cmp(&other.span.start));
+        let present = copies.flat_map(|(span, through, overruled)| {
+            since.parts(span).map(move |(span, after)| Offer {
+                stretch: Stretch { span, after, through },
+                may_grow: true,
+                overruled: overruled.to_vec(),
+            })
+        });
+        let ended =
+            ended.iter().map(|(_, it)| Offer { stretch: it.clone(), may_grow: false, overruled: Vec::new() });
+        let mut all = Vec::from_iter(present.chain(ended));
+        all.sort_by(|one, other| one.stretch.span.start.cmp(&other.stretch.span.start));
         all.into()
     }
 

@@ -3,7 +3,7 @@
 use countersign_types::command::Command;
 use countersign_types::feed::{Stamp, Tape};
 use countersign_types::wire::client::{ClientMessage, Outcome, Response, Stamped};
-use countersign_types::wire::feed::{Due, FeedMessage, Row, Standing, Stretch};
+use countersign_types::wire::feed::{Due, FeedMessage, Offer, Row, Standing, Stretch};
 use countersign_types::{Message, Span};
 
 use super::records::{payment, set};
@@ -107,7 +107,7 @@ fn a_leader_can_neither_hide_a_stamp_or_a_beat_from_a_router_nor_make_one_up() {
     let lies: [fn(Stamped) -> Option<Stamped>; 3] = [
         |_| None,
         |it| Some(Stamped { pulse: None, ..it }),
-        |it| Some(Stamped { stamp: Stamp::start_of(1 << 20), ..it }),
+        |it| Some(Stamped { stamp: Stamp::start_of(it.pulse.as_ref()?.value.beat + (1 << 20)), ..it }),
     ];
     for lie in lies {
         assert!(!Fed::new(3, 1).takes_reply(lie));
@@ -201,12 +201,9 @@ fn a_liar_that_names_writes_which_never_come_stops_no_beat() {
     }
 }
 
-#[test]
-fn neither_one_copy_nor_that_one_with_two_outsiders_can_forge_a_record() {
-    let mut fed = Fed::new(5, 1);
-    let [_, honest @ ..] = fed.voters();
-    fed.write("k");
-    fed.twist = Box::new(move |mut sent| {
+/// All other nodes claim to have every record, and give false ones.
+fn forging(honest: Vec<ProcessId>) -> impl Fn(Sent) -> Option<Sent> {
+    move |mut sent| {
         if let Message::Feed(FeedMessage::Rows { stretches, rows, .. }) = &mut sent.message
             && !honest.contains(&sent.from.id)
         {
@@ -218,12 +215,46 @@ fn neither_one_copy_nor_that_one_with_two_outsiders_can_forge_a_record() {
                 home: bytes(home),
                 tape: tape.bytes().into(),
             };
-            let all =
-                Stretch { span: Span::default(), after: Stamp::default(), through: Stamp::end_of(1_000) };
+            let stretch =
+                Stretch { span: Span::default(), after: Stamp::default(), through: Stamp::end_of(Beat::MAX) };
+            let all = Offer { stretch, may_grow: false, overruled: Vec::new() };
             (*stretches, *rows) = (vec![all].into(), vec![row("j"), row("k")].into());
         }
         Some(sent)
-    });
+    }
+}
+
+#[test]
+fn two_outsiders_cannot_forge_a_record_that_only_former_members_have() {
+    let mut fed = Fed::new(8, 1);
+    let first = fed.voters();
+    fed.write("k");
+    fed.outrun_the_logs("z");
+    for node in first {
+        fed.move_off(node);
+        fed.settle();
+    }
+    let mut honest = fed.with_role(Role::Node);
+    let liars =
+        Vec::from_iter(honest.extract_if(.., |it| !first.contains(it) && !fed.voters().contains(it)).take(2));
+    // Their pages come first.
+    let is_late = move |sent: &Sent| {
+        matches!(sent.message, Message::Feed(FeedMessage::Rows { .. })) && !liars.contains(&sent.from.id)
+    };
+    let forge = forging(honest.clone());
+    fed.twist = Box::new(move |sent| forge(sent).filter(|it| !is_late(it)));
+    fed.feed_for(1_000);
+    fed.twist = Box::new(forging(honest));
+    let records = fed.catch_up();
+    assert!(!records.contains(&"del k".into()) && (records.contains(&"k=k".into()) || !fed.gaps.is_empty()));
+}
+
+#[test]
+fn neither_one_copy_nor_that_one_with_two_outsiders_can_forge_a_record() {
+    let mut fed = Fed::new(5, 1);
+    let [_, honest @ ..] = fed.voters();
+    fed.write("k");
+    fed.twist = Box::new(forging(honest.into()));
     fed.feed_for(2 * BEAT_MS);
     assert_eq!(fed.records[0].1.stamp, Stamp { beat: 0, count: 1 }, "the forgery lay within the beat");
     assert_eq!(fed.whole(), ["k=k"]);

@@ -10,6 +10,21 @@ use crate::cluster::DEAD_AFTER_MS;
 use crate::rebuilds;
 
 impl Fed {
+    /// Starts the feeder again, and expects it to find another archive before it has added anything.
+    #[track_caller]
+    fn refusal(&mut self) -> Beat {
+        let last = self.last.clone();
+        self.restart_feeder();
+        self.feed_for(1_000);
+        assert_eq!(self.last, last);
+        self.rival.take().unwrap()
+    }
+
+    fn empty(&mut self, node: ProcessId) {
+        self.lose_power(node);
+        self.disk(node).wipe();
+    }
+
     /// Expects one gap over all keys, and a feed that is whole again after it.
     #[track_caller]
     fn assert_gap(&mut self, reason: GapReason) {
@@ -51,6 +66,7 @@ fn an_archive_that_was_put_back_to_an_earlier_beat_gets_a_gap() {
     fed.write("k");
     fed.feed_for(3 * BEAT_MS);
     fed.last = earlier;
+    fed.feeder.given_up = Some(fed.refusal());
     fed.restart_feeder();
     fed.assert_gap(GapReason::NotKept);
 }
@@ -117,13 +133,14 @@ fn going_on_from_an_old_disk_on_operators_word_is_a_gap() {
 #[test]
 fn two_copies_that_took_images_leave_one_witness_and_so_a_gap() {
     let mut fed = Fed::new(3, 1);
+    let [_, behind, emptied] = fed.voters();
+    fed.crash(behind);
     fed.outrun_the_logs("a");
-    for node in fed.voters().into_iter().skip(1) {
-        fed.lose_power(node);
-        fed.disk(node).wipe();
-        fed.start(node);
-        fed.settle();
-    }
+    fed.start(behind);
+    fed.settle();
+    fed.empty(emptied);
+    fed.start(emptied);
+    fed.settle();
     fed.assert_gap(GapReason::NotKept);
 }
 
@@ -157,4 +174,140 @@ fn a_feeder_that_no_node_has_answered_says_so_and_asks_again() {
     fed.twist = Box::new(Some);
     fed.write("k");
     assert_eq!(fed.whole(), ["k=k"]);
+}
+
+#[test]
+fn a_second_archive_is_refused_and_takes_no_record_even_after_a_loss_of_power() {
+    let mut fed = Fed::new(3, 1);
+    fed.feed_for(2_000);
+    fed.write("k");
+    let own = fed.last.take();
+    fed.refusal();
+    fed.with_role(Role::Node).into_iter().for_each(|node| fed.lose_power(node));
+    fed.with_role(Role::Node).into_iter().for_each(|node| fed.start(node));
+    fed.settle();
+    fed.refusal();
+    fed.last = own;
+    fed.restart_feeder();
+    assert_eq!(fed.whole(), ["k=k"]);
+}
+
+#[test]
+fn an_archive_that_was_replaced_is_refused_and_leave_to_replace_one_counts_once() {
+    let mut fed = Fed::new(3, 1);
+    fed.feed_for(1_000);
+    let replaced = fed.last.take();
+    fed.feeder.given_up = Some(fed.refusal());
+    fed.restart_feeder();
+    fed.feed_for(1_000);
+    fed.write("k");
+    assert_eq!(fed.whole(), ["k=k"]);
+    for last in [replaced, None] {
+        fed.last = last;
+        fed.refusal();
+    }
+}
+
+#[test]
+fn a_beat_whose_records_are_released_between_its_pages_does_not_pass_for_whole() {
+    let mut fed = Fed::new(3, 1);
+    (0..60).for_each(|_| fed.set("k", &"v".repeat(256 << 10)));
+    while fed.gathered.is_empty() {
+        fed.feed_for(TICK_MS);
+    }
+    let pages = |sent: &Sent| matches!(sent.message, Message::Feed(FeedMessage::AskRows(_)));
+    fed.feeder.given_up = Some(Beat::MAX);
+    fed.twist = Box::new(move |mut sent| {
+        if let Message::Feed(FeedMessage::Close(close)) = &mut sent.message {
+            close.release = Beat::MAX;
+        }
+        Some(sent).filter(|it| !pages(it))
+    });
+    fed.feed_for(2 * BEAT_MS);
+    fed.twist = Box::new(Some);
+    assert!(fed.catch_up().len() < 60);
+    fed.assert_gap(GapReason::NotKept);
+}
+
+#[test]
+fn copies_that_are_catching_up_are_awaited_however_long_the_outage_was() {
+    let mut fed = Fed::new(3, 1);
+    fed.write("k");
+    let is_page = |sent: &Sent| matches!(sent.message, Message::Feed(FeedMessage::Rows { .. }));
+    fed.twist = Box::new(move |sent| Some(sent).filter(|it| !is_page(it)));
+    fed.feed_for(2 * BEAT_MS);
+    let nodes = fed.voters();
+    nodes.into_iter().for_each(|node| fed.lose_power(node));
+    fed.feed_for(15_000);
+    // As if they had yet to learn that their last entry was committed.
+    fed.twist = Box::new(|mut sent| {
+        if let Message::Feed(FeedMessage::Rows { stretches, .. }) = &mut sent.message {
+            let mut offers = Vec::from_iter(stretches.iter());
+            offers.iter_mut().for_each(|it| it.stretch.through = it.stretch.after);
+            *stretches = offers.into();
+        }
+        Some(sent)
+    });
+    nodes.into_iter().for_each(|node| fed.start(node));
+    fed.feed_for(70_000);
+    assert_eq!(fed.records, []);
+    fed.twist = Box::new(Some);
+    assert_eq!(fed.whole(), ["k=k"]);
+}
+
+#[test]
+fn two_emptied_disks_beside_a_laggard_are_a_gap_in_the_first_beat_that_they_could_spoil() {
+    for (is_archived, is_written) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut fed = Fed::new(3, 1);
+        let [leader, other, behind] = fed.voters();
+        fed.crash(behind);
+        (0..3).for_each(|_| fed.write("lost"));
+        fed.twist = Box::new(move |sent| {
+            Some(sent)
+                .filter(|it| is_archived || !matches!(it.message, Message::Feed(FeedMessage::Rows { .. })))
+        });
+        fed.feed_for(5_000);
+        assert_eq!(fed.records.drain(..).count(), if is_archived { 3 } else { 0 });
+        [leader, other].into_iter().for_each(|node| fed.empty(node));
+        [leader, other, behind].into_iter().for_each(|node| fed.start(node));
+        fed.settle();
+        if is_written {
+            fed.write("k");
+        }
+        fed.lost.clear();
+        fed.twist = Box::new(Some);
+        let last = fed.last.clone();
+        for _ in 0..10_000 {
+            fed.feed_for(if fed.last == last { TICK_MS } else { 0 });
+        }
+        assert_ne!(fed.gaps, [], "{is_archived} {is_written}");
+        fed.catch_up();
+        fed.gaps.clear();
+        fed.write("later");
+        assert_eq!(fed.whole(), ["later=later"]);
+    }
+}
+
+#[test]
+fn one_emptied_disk_is_no_gap() {
+    let mut fed = Fed::new(3, 1);
+    for node in fed.voters() {
+        fed.write("k");
+        fed.empty(node);
+        fed.start(node);
+        fed.settle();
+        assert_eq!(fed.whole(), ["k=k"]);
+    }
+}
+
+#[test]
+fn the_wait_for_one_gap_does_not_make_the_next() {
+    let mut fed = Fed::new(3, 1);
+    fed.amend(|charter| charter.keep_feed_ms = 5_000);
+    fed.write("dropped");
+    fed.run_until("they dropped it", |it| it.reported.contains(&Kind::FeedGap));
+    fed.run(2_000);
+    fed.feed_for(1_000);
+    fed.write("k");
+    assert_eq!((fed.catch_up(), fed.gaps.len()), (vec!["k=k".into()], 1));
 }

@@ -31,6 +31,7 @@ pub struct Fed {
     gathered: Vec<Record>,
     records: Vec<(Beat, Record)>,
     gaps: Vec<Gap>,
+    rival: Option<Beat>,
 }
 
 impl Deref for Fed {
@@ -67,7 +68,8 @@ impl Fed {
         let router = Router::open(start, Box::new(MemoryDisk::default().files()), cluster.now).unwrap();
         let (feeder, (last, gathered, records, gaps)) =
             (Feeder::new(router, Share::WHOLE, None, BEAT_MS), Default::default());
-        let mut fed = Self { cluster, id, feeder, twist: Box::new(Some), last, gathered, records, gaps };
+        let mut fed =
+            Self { cluster, id, feeder, twist: Box::new(Some), last, gathered, records, gaps, rival: None };
         fed.lose(|_| false);
         fed.catch_up();
         fed
@@ -93,6 +95,7 @@ impl Fed {
             while let Some(event) = self.feeder.poll() {
                 match event {
                     Event::Cut(_) => {}
+                    Event::Rival(beat) => self.rival = Some(beat),
                     Event::Records(records) => self.gathered.extend(records),
                     Event::End { cut, gaps } => {
                         self.records.extend(self.gathered.drain(..).map(|it| (cut.beat, it)));

@@ -3,7 +3,7 @@
 use countersign_types::command::{Command, Item, Op, Step, StepKind, Write};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::{Manage, Owner};
-use countersign_types::wire::feed::{FeedMessage, Stretch};
+use countersign_types::wire::feed::{FeedMessage, Offer, Stretch};
 use countersign_types::{Message, Span};
 
 use super::*;
@@ -252,8 +252,11 @@ fn nodes_may_vouch_for_one_range_in_any_number_of_stretches() {
         if let Message::Feed(FeedMessage::Rows { stretches, .. }) = &mut sent.message {
             let bounds = (0..1_000).map(|at| bytes(&format!("k{at:03}{}", sent.from.id.0)));
             let spans = [bytes("")].into_iter().chain(bounds.clone()).zip(bounds.map(Some).chain([None]));
-            let shred = |whole: Stretch| {
-                spans.clone().map(move |(start, end)| Stretch { span: Span { start, end }, ..whole })
+            let shred = |whole: Offer| {
+                spans.clone().map(move |(start, end)| Offer {
+                    stretch: Stretch { span: Span { start, end }, ..whole.stretch },
+                    ..whole.clone()
+                })
             };
             *stretches = stretches.iter().flat_map(shred).collect();
         }
@@ -261,4 +264,21 @@ fn nodes_may_vouch_for_one_range_in_any_number_of_stretches() {
     });
     ["a", "k500", "z"].iter().for_each(|key| fed.write(key));
     assert_eq!(fed.whole(), ["a=a", "k500=k500", "z=z"]);
+}
+
+#[test]
+fn a_page_on_a_slow_link_is_sent_once_and_again_only_if_it_is_lost() {
+    let mut fed = Fed::new(3, 1);
+    fed.write("k");
+    let pages = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counted = pages.clone();
+    fed.twist = Box::new(move |sent| {
+        counted
+            .update(|it| it + usize::from(matches!(sent.message, Message::Feed(FeedMessage::Rows { .. }))));
+        Some(sent).filter(|it| it.message.lane() != countersign_types::wire::Lane::Bulk)
+    });
+    fed.feed_for(10_000);
+    assert_eq!(pages.get(), 3);
+    fed.twist = Box::new(Some);
+    assert_eq!(fed.whole(), ["k=k"]);
 }
