@@ -119,9 +119,11 @@ impl Marks {
         Self { count: self.count.max(other.count), ..Self::default() }
     }
 
-    /// For a range that is rebuilt from these.
-    pub fn rebuilt<'a>(sources: impl Iterator<Item = &'a Self>) -> Self {
-        Self { count: sources.map(|it| it.count).max().unwrap_or(0) + LOST_WATCHES, ..Self::default() }
+    /// For a range that is rebuilt from these. There may be none, so its id, which is above all earlier ones, puts it
+    /// beyond the counts of earlier rebuilds.
+    pub fn rebuilt<'a>(range: RangeId, sources: impl Iterator<Item = &'a Self>) -> Self {
+        let known = sources.map(|it| it.count).fold(u64::from(range.0) * LOST_WATCHES, u64::max);
+        Self { count: known + LOST_WATCHES, ..Self::default() }
     }
 }
 

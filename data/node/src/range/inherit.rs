@@ -203,6 +203,7 @@ pub fn rebuild(
     let (span, mut closed_keys) = (shape.span.clone(), Vec::new());
     // No node can have named this at a hold from before the rebuild.
     let changed = Hash::of("rebuilt", &shape);
+    let marks = Marks::rebuilt(shape.range, old.iter().map(|it| &it.summary.marks));
     let stamp = old.iter().map(|it| it.newest_stamp()).max().unwrap_or_default();
     env.local.records.borrow_mut().begin(&span, stamp);
     let mut summary = Summary {
@@ -228,7 +229,7 @@ pub fn rebuild(
         chain: CHAIN_START,
         changed,
         splits: Vec::new(),
-        marks: Marks::rebuilt(old.iter().map(|it| &it.summary.marks)),
+        marks,
     };
     for source in origin.iter().rev().filter_map(|whole| old.iter().find(|it| it.range() == whole.range)) {
         let State {

@@ -6,6 +6,7 @@ use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::{Message, Role, Span};
 
 use crate::cluster::{Cluster, FIRST, bytes};
+use crate::rebuilds::rebuild;
 
 fn watch(cluster: &mut Cluster) -> Mark {
     let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { keys: vec![bytes("k")] }) else {
@@ -157,4 +158,23 @@ fn a_mark_on_the_leaders_word_is_not_taken() {
     cluster.write("k");
     watch(&mut cluster);
     assert!(!has_run(&mut cluster, mark));
+}
+
+#[test]
+fn no_watch_outlasts_a_rebuild_however_many_were_empty_before() {
+    let (mut cluster, mut earlier) = (Cluster::new(9, 1), Vec::new());
+    for _ in 0..2 {
+        earlier.push(watch(&mut cluster));
+        let range = cluster.map().ranges().next().unwrap();
+        let lost = Vec::from_iter(cluster.map().voters(range).iter().map(|seat| seat.node));
+        let mut others = cluster.with_role(Role::Node).into_iter().filter(|node| !lost.contains(node));
+        let survivor = others.find(|&node| cluster.node(node).is_some()).unwrap();
+        rebuild(&mut cluster, &lost, survivor);
+        cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(range));
+        cluster.settle();
+        cluster.write("k");
+        let mark = watch(&mut cluster);
+        assert!(has_run(&mut cluster, mark));
+        assert!(!earlier.iter().any(|&mark| has_run(&mut cluster, mark)), "a watch outlasted a write");
+    }
 }

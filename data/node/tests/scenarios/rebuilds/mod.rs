@@ -32,7 +32,7 @@ fn retire(cluster: &mut Cluster, lost: &[ProcessId]) {
     });
 }
 
-/// The nodes die and are retired, and every range is rebuilt from the survivor.
+/// The nodes die and are retired, and every range that they stop is rebuilt from the survivor.
 pub fn rebuild(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
     lost.iter().for_each(|&node| cluster.crash(node));
     cluster.lose(|_| false);
@@ -45,7 +45,11 @@ fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessI
     cluster.decide(&Entry::Waiver(cluster.keys.endorse(Waiver { nodes: dead })));
     cluster.run_until("they died", |it| lost.iter().all(|&node| it.map().is_dead(node)));
     retire(cluster, lost);
-    let mut ranges: Vec<_> = cluster.map().ranges().map(|range| (range, survivor)).collect();
+    let is_stopped = |&range: &RangeId| {
+        let voters = cluster.map().voters(range);
+        2 * voters.iter().filter(|seat| lost.contains(&seat.node)).count() >= voters.len()
+    };
+    let mut ranges: Vec<_> = cluster.map().ranges().filter(is_stopped).map(|range| (range, survivor)).collect();
     ranges.sort_unstable();
     cluster.order_rebuild(ranges);
     cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(FIRST));
