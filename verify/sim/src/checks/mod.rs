@@ -63,6 +63,10 @@ impl World<'_> {
                     {
                         self.note_no_image(from, to, note.range);
                     }
+                    if let Body::Image(ImageNote::Offer { offer: Offer::Manifest(_), nonce, .. }) = note.body
+                    {
+                        self.note_manifest(from, nonce);
+                    }
                     self.check_note(from, &note)?;
                 }
                 Ok(())

@@ -24,6 +24,8 @@ struct Begun {
 pub struct Transfers {
     /// Every process's life when each round's first piece was last sent. Its holders may restart before it arrives.
     sent: BTreeMap<u64, Vec<u32>>,
+    /// Each holder's life when it first gave a round its manifest. It may restart even before that piece is sent.
+    held: BTreeMap<(u64, ProcessId), u32>,
     /// The copies that have just been given that piece, each with the index of its image before, and the round.
     offered: Vec<(ProcessId, RangeId, Index, u64)>,
     /// The copies that have begun an image in a calm, and do not yet vote with all of the log.
@@ -38,6 +40,11 @@ impl Transfers {
 }
 
 impl World<'_> {
+    pub fn note_manifest(&mut self, holder: ProcessId, nonce: u64) {
+        let life = self.process(holder).life;
+        self.transfers.held.entry((nonce, holder)).or_insert(life);
+    }
+
     pub fn note_first_piece_sent(&mut self, nonce: u64) {
         self.tally.add("images begun", 1);
         self.transfers.sent.insert(nonce, self.processes.iter().map(|process| process.life).collect());
@@ -51,7 +58,7 @@ impl World<'_> {
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
-        let (Transfers { sent, offered, open }, processes) = (&mut self.transfers, &self.processes);
+        let (Transfers { sent, held, offered, open }, processes) = (&mut self.transfers, &self.processes);
         let offered = Vec::from_iter(offered.extract_if(.., |(at, ..)| *at == node));
         // Nodes that keep next to no missed entries, as no real one does, lose a copy again at its first late message.
         let keeps_entries = self.scenario.options.missed_bytes == Options::default().missed_bytes;
@@ -64,7 +71,8 @@ impl World<'_> {
             let Some(copy) = copy(range).filter(|copy| copy.imaged_at > before) else { continue };
             let voters = self.ranges.newest(range).unwrap_or(copy.shape).voters.iter().map(|seat| seat.node);
             let life = |at: usize| sent.get(&nonce).map_or(processes[at].life, |lives| lives[at]);
-            let lives: BTreeMap<_, _> = voters.chain([node]).map(|id| (id, life(id.0.into()))).collect();
+            let life = |id: ProcessId| held.get(&(nonce, id)).copied().unwrap_or(life(id.0.into()));
+            let lives: BTreeMap<_, _> = voters.chain([node]).map(|id| (id, life(id))).collect();
             if self.scenario.lying_node.is_some_and(|liar| lives.contains_key(&liar)) {
                 continue;
             }
