@@ -148,7 +148,6 @@ fn can_bind(body: &Body) -> bool {
         Body::Image(_)
             | Body::AskMissed { .. }
             | Body::AskListing(..)
-            | Body::PieceStart(..)
             | Body::Listing(_)
             | Body::AskHistory
             | Body::History(_)

@@ -26,17 +26,6 @@ pub enum ImageNote {
         nonce: u64,
         number: u32,
     },
-    /// Asks for what the holder has as that piece of a streamed image, without the piece itself.
-    AskHash {
-        nonce: u64,
-        number: u32,
-    },
-    /// Its [link](Piece::link).
-    PieceHash {
-        nonce: u64,
-        number: u32,
-        hash: Hash,
-    },
     /// The asker has no more use for the image. It still needs the entries after `replayed`, if it names an index.
     Release {
         nonce: u64,
@@ -57,9 +46,6 @@ pub struct Hold {
     pub pulled_bytes: u64,
     /// The asker only compares its own data with the voters', and so needs no entries kept.
     pub is_check: bool,
-    /// The holders hash only the first piece beforehand. The asker gets each later one from one holder, and its hash
-    /// from another.
-    pub is_streamed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +69,7 @@ pub enum Offer {
 pub struct Manifest {
     /// The holders of one round need not have been told the same index.
     pub at: Index,
-    /// The [link](Piece::link) of the first piece, which stands for the whole image unless that is streamed.
+    /// The [link](Piece::link) of the first piece, which stands for the whole image.
     pub hash: Hash,
     /// What its rows come to, which a node whose disk is full must know beforehand.
     pub bytes: u64,
@@ -105,14 +91,11 @@ pub struct Piece {
     /// They follow the last row, at cursors of [`Space::Kept`].
     pub replies: crate::sessions::Replies,
     pub next: Option<Cursor>,
-    /// The link of the next piece. After a stream's first piece, it is this one's own [place](Piece::place).
+    /// The link of the next piece.
     pub rest: Hash,
 }
 
 impl Piece {
-    /// In a stream's first piece, this takes the place of the next piece's link.
-    pub const STREAMED: Hash = Hash([0xff; 32]);
-
     /// Covers all on which sound copies agree.
     pub fn contents_hash(&self) -> Hash {
         let summary = self.summary.as_ref().map(|summary| Summary {
@@ -131,12 +114,6 @@ impl Piece {
         });
         let head = codec::encode(&(summary, &self.replies, &self.next));
         Hash(blake3::Hasher::new().update(&head).update(&self.items).finalize().into())
-    }
-
-    /// Ties a streamed piece to its image's manifest, and to where it begins. A round's nonce does not: a holder that
-    /// has lost its view can be told another index for the same round.
-    pub fn place(manifest: Hash, from: &Cursor) -> Hash {
-        Hash::of("stream", &(manifest, from))
     }
 
     /// Stands for a piece with these contents, and for all the pieces after it.

@@ -469,8 +469,6 @@ pub enum Body {
     /// For the piece that begins here, of the image that is held under this nonce.
     AskListing(u64, Box<Cursor>),
     Listing(Box<Listing>),
-    /// Tells a holder of the streamed image with this nonce where the piece with this number begins.
-    PieceStart(u64, u32, Box<Cursor>),
 
     /// The sender has recovered without hearing from every voter, and asks the leader to log that. It had committed an
     /// entry of this term.

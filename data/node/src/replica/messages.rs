@@ -13,7 +13,7 @@ use crate::range::tail::Tail;
 use crate::scrub::versions::{self};
 use crate::transfer::catch_up::Asked;
 use crate::transfer::laps::Pace;
-use crate::transfer::source::Request;
+
 use crate::trust::{clock, lives};
 
 impl Replica {
@@ -44,9 +44,6 @@ impl Replica {
                     .expand()
                     .into_iter()
                     .for_each(|it| self.take_missed((from, term), &it, hash, turn));
-            }
-            Body::PieceStart(nonce, number, start) => {
-                return self.images.source.resume(from, nonce, (number, *start));
             }
             Body::AskListing(nonce, place) => {
                 let task = self.images.source.list(from, nonce, *place, env);
@@ -125,13 +122,8 @@ impl Replica {
                 comparison.handle_offer(copy, (from, nonce), (commit, offer), env, turn.out);
                 images.handle_offer(copy, (from, nonce), (commit, offer), turn)
             }
-            ImageNote::Pull { nonce, number } | ImageNote::AskHash { nonce, number } => {
-                let is_for_hash = matches!(note, ImageNote::AskHash { .. });
-                let task = images.source.read(from, nonce, Request { number, is_for_hash });
-                turn.spawn(task, move |given| Finished::Piece(from, given))
-            }
-            ImageNote::PieceHash { nonce, number, hash } => {
-                images.handle_hash(copy, (from, nonce), (number, hash), turn)
+            ImageNote::Pull { nonce, number } => {
+                turn.spawn(images.source.read(from, nonce, number), move |piece| Finished::Piece(from, piece))
             }
             ImageNote::Release { nonce, replayed } => {
                 if Pace::note(copy, from.node, replayed, env)

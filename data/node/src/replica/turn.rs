@@ -4,7 +4,7 @@ use countersign_raft::{Index, Output, Outputs, Slice, SliceView, Term};
 use countersign_types::disk::Store;
 use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
-use countersign_types::wire::image::Listing;
+use countersign_types::wire::image::{Listing, Piece};
 use countersign_types::wire::replica::Note;
 use countersign_types::wire::usual::Usual;
 use countersign_types::{CopyId, Peer, RangeId};
@@ -85,7 +85,7 @@ pub type Tenure = (Term, Index);
 /// The result of a copy's background task.
 pub enum Finished {
     HashedImage(source::Hashed),
-    Piece(Seat, source::Given),
+    Piece(Seat, Box<Piece>),
     /// What the store has for a copy that asked for the entries after a commit index, and up to which it has some.
     Missed {
         to: Seat,

@@ -8,9 +8,6 @@
 //! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls a piece or two at a time,
 //! so it sets the rate. Then the copy replays the log from the image's index, while its leader keeps writers to a
 //! `pace`. The node's `intake` lets a few copies do this at a time.
-//!
-//! A new copy's image is *streamed*, so that it begins at once and each voter reads the range only once. The voters agree
-//! on the first piece alone. One then sends each further piece, and the other its hash.
 
 pub mod agreement;
 pub mod catch_up;

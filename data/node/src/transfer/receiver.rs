@@ -1,5 +1,4 @@
-//! Pulling an image that has been agreed on. Each piece is checked before it is written: against the manifest, or in a
-//! streamed image against the hash that the other holder sends for it.
+//! Pulling an image that has been agreed on. Each piece is checked against the manifest before it is written.
 //!
 //! The old data is overwritten piece by piece, never wiped first, and the node keeps what is replaced for the grace time.
 
@@ -26,12 +25,10 @@ pub const PULLED_AT_ONCE: usize = 2;
 
 /// A copy waits up to 16 s for a piece.
 const MOST_DOUBLINGS: u32 = 4;
-/// A stream needs two holders to its end. If its pieces are overdue this often, the copy asks for an image that one can send.
-const MOST_STREAM_DELAYS: u32 = 3;
 
 pub struct Receiver {
     pub manifest: Manifest,
-    /// The holders that are left to try. It pulls from the last. In a stream, the one before that sends hashes.
+    /// The holders that are left to try. It pulls from the last.
     pub sources: Vec<Seat>,
     /// Those that have sent a false piece.
     cheats: Vec<ProcessId>,
@@ -40,8 +37,6 @@ pub struct Receiver {
     /// The remembered replies that have come, for the copy to take.
     pub replies: Replies,
     nonce: u64,
-    /// As the first piece has shown.
-    pub is_streamed: bool,
     /// Where the next piece begins, if there is one, and its link.
     cursor: Option<Cursor>,
     link: Hash,
@@ -64,10 +59,8 @@ struct Fetch {
     doublings: u32,
     /// The last piece took so long that the rate of repair would have allowed another, and yet was far from overdue.
     is_slow: bool,
-    /// Pieces that have come before their turn or before their hash, and hashes that have come before their piece.
+    /// Pieces that have come before their turn.
     early: BTreeMap<u32, (ProcessId, Piece)>,
-    hashes: BTreeMap<u32, (ProcessId, Hash)>,
-    delays: u32,
 }
 
 /// How a stretch of a piece differs from the store. A malformed piece gives no differences.
@@ -95,7 +88,6 @@ impl Receiver {
             spared,
             replies: Vec::new(),
             nonce,
-            is_streamed: false,
             cursor,
             link,
             fetch,
@@ -105,26 +97,12 @@ impl Receiver {
         }
     }
 
-    /// Goes on with only these holders, which are checked and have offered the first piece.
-    pub fn begin_stream(&mut self, holders: &[Seat]) {
-        self.sources.retain(|seat| holders.contains(seat));
-        self.is_streamed = true;
-    }
-
-    /// Whether a stream is short of holders, or they have differed.
-    pub fn is_broken(&self) -> bool {
-        self.is_streamed
-            && self.cursor.is_some()
-            && (self.sources.len() < 2 || self.fetch.delays >= MOST_STREAM_DELAYS)
-    }
-
     /// A holder that hashed more slowly than the first two can take over from them.
     pub fn note_offer(&mut self, from: Seat, offer: Offer) {
         let is_new = !self.sources.contains(&from) && !self.cheats.contains(&from.node);
         match offer {
             // One that has restarted may have gone past the index.
             Offer::Refused => self.sources.retain(|seat| *seat != from),
-            Offer::Manifest(it) if self.is_streamed && it != self.manifest => {}
             Offer::Manifest(it) if it.hash == self.manifest.hash && is_new => self.sources.insert(0, from),
             _ => {}
         }
@@ -139,9 +117,6 @@ impl Receiver {
             && asked.len() < if *is_slow { PULLED_AT_ONCE } else { 1 }
         {
             out.send(source, Body::Image(ImageNote::Pull { nonce: self.nonce, number: asked.end }));
-            if let (true, [.., witness, _]) = (self.is_streamed, &self.sources[..]) {
-                out.send(*witness, Body::Image(ImageNote::AskHash { nonce: self.nonce, number: asked.end }));
-            }
             (*since, asked.end) = (if asked.start == asked.end { env.now() } else { *since }, asked.end + 1);
         }
     }
@@ -159,26 +134,17 @@ impl Receiver {
     }
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
-    /// Unless it `can_begin_anew`, the copy gains nothing by giving up a stream, and waits for its holders.
-    pub fn tick(&mut self, can_begin_anew: bool, env: &Env, out: &mut Actions) -> bool {
-        let Some(source) = self.sources.last().filter(|_| !self.is_broken()) else {
-            return self.cursor.is_none();
-        };
-        let Fetch { asked, since, waited_ms, doublings, is_slow, delays, .. } = &mut self.fetch;
+    pub fn tick(&mut self, env: &Env) -> bool {
+        let Some(source) = self.sources.last() else { return self.cursor.is_none() };
+        let Fetch { asked, since, waited_ms, doublings, is_slow, .. } = &mut self.fetch;
         let is_heard = env.hears(source.node);
         let wait_ms = if is_heard { env.peers.patience(PULL_AGAIN_MS) << *doublings } else { ASK_HOLD_MS };
         if asked.start < asked.end && self.cursor.is_some() && env.now() - *since >= wait_ms {
             (asked.end, *waited_ms) = (asked.start, *waited_ms + wait_ms);
             (*doublings, *is_slow) = ((*doublings + u32::from(is_heard)).min(MOST_DOUBLINGS), false);
-            *delays += u32::from(can_begin_anew);
             self.sources.rotate_left(1);
-            if let Some(start) = self.cursor.as_ref().filter(|_| self.is_streamed) {
-                let body = || Body::PieceStart(self.nonce, asked.start, start.clone().into());
-                self.sources.iter().for_each(|seat| out.send(*seat, body()));
-            }
         }
-        let patience_ms = if self.is_streamed && !can_begin_anew { STALLED_IMAGE_MS } else { HOLD_MS };
-        *waited_ms < env.peers.patience(patience_ms).max(PULL_AGAIN_MS << *doublings)
+        *waited_ms < env.peers.patience(HOLD_MS).max(PULL_AGAIN_MS << *doublings)
     }
 
     /// Keeps a piece that it has asked for, and returns whether it is one.
@@ -191,33 +157,16 @@ impl Receiver {
         is_awaited
     }
 
-    pub fn note_hash(&mut self, from: Seat, number: u32, hash: Hash) {
-        if self.sources.contains(&from) && self.fetch.asked.contains(&number) {
-            self.fetch.hashes.insert(number, (from.node, hash));
-        }
-    }
-
-    /// The next piece, if it has come and two holders stand behind it. One that has sent a false piece is asked no more.
+    /// The next piece, if it has come and fits the manifest. One that has sent a false piece is asked no more.
     pub fn next_proved(&mut self) -> Option<Piece> {
         let number = self.fetch.asked.start;
-        let sender = self.fetch.early.get(&number)?.0;
-        let is_witnessed = self.fetch.hashes.get(&number).is_some_and(|(witness, _)| *witness != sender);
-        if self.is_broken() || (self.is_streamed && !is_witnessed) {
-            return None;
-        }
         let (from, piece) = self.fetch.early.remove(&number).filter(|_| self.cursor.is_some())?;
-        let is_fit = piece.items.len() <= MAX_PIECE_BYTES
-            && (!self.is_streamed || piece.rest == Piece::place(self.manifest.hash, self.cursor.as_ref()?))
+        let is_true = piece.items.len() <= MAX_PIECE_BYTES
             && piece.summary.is_some() == (number == 0)
-            && (piece.next.is_none() || piece.next > self.cursor);
-        let is_true = match self.fetch.hashes.remove(&number) {
-            _ if !is_fit => false,
-            Some((_, hash)) => Piece::link(piece.contents_hash(), piece.rest) == hash,
-            None => Piece::link(piece.contents_hash(), piece.rest) == self.link,
-        };
+            && (piece.next.is_none() || piece.next > self.cursor)
+            && Piece::link(piece.contents_hash(), piece.rest) == self.link;
         if !is_true {
-            // In a stream, nothing shows which of the two is wrong.
-            self.sources.retain(|seat| seat.node != from && !self.is_streamed);
+            self.sources.retain(|seat| seat.node != from);
             self.cheats.push(from);
             self.fetch.asked.end = number;
         }

@@ -78,15 +78,7 @@ impl Round {
         let (nonce, committed) = (env.random(), copy.raft.commit());
         let asked = others(copy, env).into_iter().chain(is_check.then(|| copy.raft.me()));
         Self {
-            hold: Hold {
-                nonce,
-                at: None,
-                piece_bytes,
-                committed,
-                pulled_bytes: 0,
-                is_check,
-                is_streamed: false,
-            },
+            hold: Hold { nonce, at: None, piece_bytes, committed, pulled_bytes: 0, is_check },
             began_at: env.now(),
             answers: asked.map(|seat| (seat, None)).collect(),
             is_own_choice: false,
@@ -94,15 +86,6 @@ impl Round {
             moved_at: env.now(),
             ends_at: None,
         }
-    }
-
-    /// Whether the copy may begin an image before the holders are known to agree on all of it. If they turn out not to, it
-    /// is left with a part. That costs nothing only to a new copy, which has no data and no vote.
-    pub fn may_stream(copy: &State, env: &Env) -> bool {
-        matches!(copy.raft.data(), Data::Absent | Data::Partial)
-            && !voters(copy, env).contains(&copy.raft.me())
-            && !env.starts.is_fenced(copy.range())
-            && !env.local.disk_full
     }
 
     /// The voters may change while the asker replays the log.

@@ -3,7 +3,7 @@
 //! A voter freezes a view of its store when it has applied exactly the index that was asked for, hashes the view, and
 //! then reads pieces from it on request. It keeps the entries after that index until the asker has replayed them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use countersign_raft::{Environment, Index};
@@ -38,7 +38,7 @@ struct Held {
 }
 
 enum Stage {
-    Waiting { piece_bytes: usize, is_streamed: bool },
+    Waiting { piece_bytes: usize },
     Frozen(Box<Image>),
     Released,
 }
@@ -48,29 +48,15 @@ struct Image {
     is_checked: bool,
     /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
     pieces: Vec<(Cursor, Hash)>,
-    /// A streamed image has only its first piece in those. These are the starts of its latest few, and of the next.
-    starts: BTreeMap<u32, Cursor>,
     bytes: u64,
     is_hashed: bool,
     reads: usize,
-    /// A request for a piece whose start is not known until the one before has been read.
-    next_request: Option<Request>,
 }
-
-#[derive(Clone, Copy)]
-pub struct Request {
-    pub number: u32,
-    pub is_for_hash: bool,
-}
-
-/// A piece that has been read. If only its hash was asked for, it has that in place of its rows.
-pub struct Given(pub Box<Piece>, pub Option<Hash>);
 
 struct Contents {
     view: Frozen,
     summary: Summary,
     piece_bytes: usize,
-    is_streamed: bool,
     /// Counts against the node's limit on views, for as long as any task still reads this one.
     _slot: Arc<()>,
 }
@@ -123,8 +109,7 @@ impl Contents {
         let contents = self.clone();
         let hash = move |rows: &mut dyn Rows| {
             let (mut pieces, mut bytes, mut next, mut buffer) = (Vec::new(), 0, Some(from), Vec::new());
-            let most = if contents.is_streamed { 1 } else { PIECES_HASHED_AT_ONCE };
-            while let Some(from) = next.take_if(|_| pieces.len() < most) {
+            while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
                 let (piece, more) = contents.read(rows, &from, buffer)?;
                 pieces.push((from, piece.contents_hash()));
                 (bytes, next, buffer) = (bytes + more, piece.next, piece.items);
@@ -176,7 +161,7 @@ impl Source {
 
     /// A leader's word can overtake the asker's, so one round may be held beside the asker's last.
     pub fn hold(&mut self, copy: &State, asker: Seat, hold: Hold, env: &Env) {
-        let Hold { nonce, at, piece_bytes, is_check, is_streamed, .. } = hold;
+        let Hold { nonce, at, piece_bytes, is_check, .. } = hold;
         let Some(index) = at.filter(|&at| copy.is_whole() && at >= copy.applied().max(copy.consistent_at))
         else {
             return;
@@ -186,7 +171,7 @@ impl Source {
         {
             let piece_bytes =
                 (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
-            let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes, is_streamed });
+            let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes });
             self.0.push(Held { asker, nonce, is_check, is_in_use: false, until, index, stage });
         }
     }
@@ -208,15 +193,8 @@ impl Source {
         }
     }
 
-    /// A stream needs this holder to its end, so it outlasts a cut link to an asker that approvers have not lost.
     pub fn expire(&mut self, env: &Env) {
-        self.0.retain(|Held { asker, until, stage, .. }| {
-            let is_stream = matches!(stage, Stage::Frozen(image) if image.contents.is_streamed);
-            let is_awaited = is_stream
-                && env.peers.steady_for(asker.node, env.now()) < HOLD_MS
-                && !env.is_lost(asker.node);
-            env.now() < until + if is_awaited { STALLED_IMAGE_MS } else { 0 }
-        });
+        self.0.retain(|held| env.now() < held.until);
     }
 
     pub fn offer(&mut self, asker: Seat, nonce: u64) -> Offer {
@@ -237,7 +215,7 @@ impl Source {
     pub fn freeze(&mut self, copy: &State, store: &mut dyn Store, env: &Env) -> Vec<Task<Hashed>> {
         let mut tasks = Vec::new();
         self.0.retain_mut(|held| {
-            let Stage::Waiting { piece_bytes, is_streamed } = held.stage else { return true };
+            let Stage::Waiting { piece_bytes } = held.stage else { return true };
             if held.index > copy.applied() {
                 return true;
             }
@@ -251,19 +229,10 @@ impl Source {
             let view = store
                 .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
             let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
-            let contents = Arc::new(Contents { view, summary, piece_bytes, is_streamed, _slot });
+            let contents = Arc::new(Contents { view, summary, piece_bytes, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
-            let image = Image {
-                contents,
-                is_checked,
-                pieces,
-                bytes: 0,
-                is_hashed: false,
-                reads: 0,
-                next_request: None,
-                starts: BTreeMap::new(),
-            };
+            let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0 };
             held.stage = Stage::Frozen(Box::new(image));
             true
         });
@@ -279,15 +248,10 @@ impl Source {
         })?;
         image.pieces.extend(pieces);
         image.bytes += bytes;
-        let last = match next {
-            None => Hash::default(),
-            Some(from) if contents.is_streamed => {
-                image.starts.insert(1, from);
-                Piece::STREAMED
-            }
-            Some(from) => return Some(Hashing::GoesOn(contents.hash(from))),
-        };
-        image.pieces.iter_mut().rfold(last, |rest, (_, hash)| {
+        if let Some(from) = next {
+            return Some(Hashing::GoesOn(contents.hash(from)));
+        }
+        image.pieces.iter_mut().rfold(Hash::default(), |rest, (_, hash)| {
             *hash = Piece::link(*hash, rest);
             *hash
         });
@@ -299,51 +263,20 @@ impl Source {
         if let Stage::Frozen(image) = &mut self.find(asker, nonce)?.stage { Some(image) } else { None }
     }
 
-    pub fn read(&mut self, asker: Seat, nonce: u64, request: Request) -> Option<Task<Given>> {
-        let Request { number, is_for_hash } = request;
+    pub fn read(&mut self, asker: Seat, nonce: u64, number: u32) -> Option<Task<Box<Piece>>> {
         self.find(asker, nonce).into_iter().for_each(|held| held.is_in_use = !held.is_check);
         let image =
             self.image(asker, nonce).filter(|image| image.is_hashed && image.reads < PULLED_AT_ONCE)?;
-        let Some(from) =
-            image.pieces.get(number as usize).map(|(from, _)| from).or(image.starts.get(&number))
-        else {
-            image.next_request = Some(request);
-            return None;
-        };
-        let (from, contents) = (from.clone(), image.contents.clone());
-        let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link);
-        let place = (contents.is_streamed && number > 0).then(|| Piece::place(image.pieces[0].1, &from));
+        let (from, contents) = (image.pieces.get(number as usize)?.0.clone(), image.contents.clone());
+        let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link).unwrap_or_default();
         // Growing the buffer of a full piece would copy it twice over.
-        let capacity = if image.pieces.len() + image.starts.len() > 1 { contents.piece_bytes } else { 0 };
+        let capacity = if image.pieces.len() > 1 { contents.piece_bytes } else { 0 };
         image.reads += 1;
         let read = move |rows: &mut dyn Rows| {
             let (piece, _) = contents.read(rows, &from, Vec::with_capacity(capacity))?;
-            let rest =
-                place.or(piece.next.as_ref().map(|_| rest.unwrap_or(Piece::STREAMED))).unwrap_or_default();
-            let hash = is_for_hash.then(|| Piece::link(piece.contents_hash(), rest));
-            let items = if is_for_hash { Vec::new() } else { piece.items };
-            Ok(Given(Box::new(Piece { nonce, number, rest, items, ..piece }), hash))
+            Ok(Box::new(Piece { nonce, number, rest, ..piece }))
         };
         Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
-    }
-
-    /// Returns the reading of a piece that has waited for this one.
-    pub fn finish_piece(&mut self, asker: Seat, piece: &Piece) -> Option<Task<Given>> {
-        self.finish_reading(asker, piece.nonce);
-        let image = self.image(asker, piece.nonce)?;
-        if image.contents.is_streamed && piece.next.is_some() {
-            image.starts.retain(|number, _| number.abs_diff(piece.number) as usize <= PULLED_AT_ONCE);
-            image.starts.extend(piece.number.checked_add(1).zip(piece.next.clone()));
-        }
-        let request = image.next_request.take()?;
-        self.read(asker, piece.nonce, request)
-    }
-
-    /// Lets a holder join a stream of which it has not read the earlier pieces.
-    pub fn resume(&mut self, asker: Seat, nonce: u64, start: (u32, Cursor)) {
-        if let Some(image) = self.image(asker, nonce).filter(|image| image.contents.is_streamed) {
-            image.starts = [start].into();
-        }
     }
 
     pub fn list(&mut self, asker: Seat, nonce: u64, from: Cursor, env: &Env) -> Option<Task<Listing>> {

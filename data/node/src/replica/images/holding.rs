@@ -4,7 +4,7 @@ use countersign_raft::{Data, Environment, Index, Slice};
 use countersign_types::Hash;
 use countersign_types::disk::Queue;
 use countersign_types::order::Seat;
-use countersign_types::wire::image::{Hold, ImageNote, Offer};
+use countersign_types::wire::image::{Hold, ImageNote, Offer, Piece};
 use countersign_types::wire::replica::Body;
 
 use super::{Images, Stage};
@@ -15,7 +15,7 @@ use crate::range::state::State;
 use crate::replica::turn::{Finished, Turn};
 use crate::storage::missed::MissedLogs;
 use crate::transfer::catch_up::Asked;
-use crate::transfer::source::{Given, Hashed, Hashing};
+use crate::transfer::source::{Hashed, Hashing};
 use crate::transfer::{catch_up, first_copy};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
@@ -131,14 +131,10 @@ impl Images {
         }
     }
 
-    pub fn send_piece(&mut self, to: Seat, Given(piece, hash): Given, turn: &mut Turn) {
-        turn.spawn(self.source.finish_piece(to, &piece), move |given| Finished::Piece(to, given));
+    pub fn send_piece(&mut self, to: Seat, piece: Box<Piece>, turn: &mut Turn) {
+        self.source.finish_reading(to, piece.nonce);
         turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
-        let (nonce, number) = (piece.nonce, piece.number);
-        match hash {
-            Some(hash) => turn.out.send(to, Body::Image(ImageNote::PieceHash { nonce, number, hash })),
-            None => turn.out.push(Action::SendPiece(to.node, piece)),
-        }
+        turn.out.push(Action::SendPiece(to.node, piece));
     }
 
     pub fn give_missed(&self, copy: &State, to: Seat, nonce: u64, asked: Asked, turn: &mut Turn) {

@@ -7,10 +7,10 @@ use countersign_raft::{Environment, Index, Link, Position, Slice};
 use countersign_types::disk::Pressure;
 use countersign_types::order::Seat;
 use countersign_types::report::{Kind, Report};
-use countersign_types::wire::image::{ImageNote, Manifest, Offer, Piece};
+use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::raft::UNCHAINED;
 use countersign_types::wire::replica::{Body, Summary};
-use countersign_types::{Hash, Millis, ProcessId};
+use countersign_types::{Millis, ProcessId};
 
 use super::turn::{Finished, Turn};
 use crate::action::Action;
@@ -44,8 +44,6 @@ pub struct Images {
     /// Rounds in a row that have come to nothing, and when the next may begin.
     failures: u32,
     rests_until: Millis,
-    /// A stream has come to nothing, so from now on the holders are to hash all of an image first.
-    has_stream_failed: bool,
     /// The index at which the holders last differed with no leader's choice, and since when they have.
     contested: (Index, Millis),
     /// Where its log ended when an asker first knew of a later commit, and when that was.
@@ -169,7 +167,6 @@ impl Images {
     }
 
     fn fail(&mut self, copy: &mut State, turn: &mut Turn) {
-        self.has_stream_failed |= matches!(&self.stage, Stage::Pulling(_, receiver) if receiver.is_streamed);
         self.rests_until = turn.env.after_about(ROUND_RETRY.wait_ms(self.failures));
         self.failures = self.failures.saturating_add(1);
         self.abandon(copy, turn);
@@ -216,7 +213,7 @@ impl Images {
             Stage::Asking(_) => self.decide(copy, turn),
             Stage::Pulling(round, receiver) => {
                 round.ask(env, turn.out);
-                if !receiver.tick(Round::could_succeed(copy, false, env), env, turn.out) {
+                if !receiver.tick(env) {
                     self.fail(copy, turn);
                 }
                 self.report_stall(copy, turn);
@@ -265,7 +262,6 @@ impl Images {
             Stage::Wanted { .. } => {
                 self.need.iter_mut().for_each(|need| need.has_asked = true);
                 let mut round = Box::new(Round::new(copy, false, env));
-                round.hold.is_streamed = !self.has_stream_failed && Round::may_stream(copy, env);
                 round.ask(env, turn.out);
                 self.enter(Stage::Asking(round), turn);
                 self.note_asked(env);
@@ -398,16 +394,8 @@ impl Images {
             if is_chosen && summary.shape.members().all(|seat| seat != copy.raft.me()) {
                 self.need.iter_mut().for_each(|need| need.moved_at = turn.env.now());
             }
-            if piece.rest == Piece::STREAMED {
-                // With any but two checked holders, the stream is broken from the start.
-                let is_fit =
-                    |it: Manifest| round.hold.is_streamed && it.is_checked && it == receiver.manifest;
-                let holders = round.manifests().filter(|(_, it)| is_fit(*it)).map(|(seat, _)| seat);
-                receiver.begin_stream(&Vec::from_iter(holders));
-            }
             if !is_genuine
                 || is_blocked
-                || receiver.is_broken()
                 || !(is_chosen || is_contested)
                 || !is_needed(copy, tail, &summary, turn)
             {
@@ -433,20 +421,6 @@ impl Images {
         }
         self.receive(copy, piece, turn);
         true
-    }
-
-    pub fn handle_hash(
-        &mut self,
-        copy: &mut State,
-        (from, nonce): (Seat, u64),
-        (number, hash): (u32, Hash),
-        turn: &mut Turn,
-    ) {
-        let Stage::Pulling(round, receiver) = &mut self.stage else { return };
-        if round.hold.nonce == nonce && receiver.is_streamed {
-            receiver.note_hash(from, number, hash);
-            receiver.next_proved().into_iter().for_each(|piece| self.receive(copy, piece, turn));
-        }
     }
 
     fn receive(&mut self, copy: &mut State, piece: Piece, turn: &mut Turn) {
