@@ -112,9 +112,7 @@ fn assert_takes_one_image(trouble: impl Fn(&mut Cluster, ProcessId, ProcessId)) 
 
 #[test]
 fn a_copy_keeps_its_image_through_a_pause_of_one_of_only_two_holders() {
-    assert_takes_one_image(|cluster, holder, _| {
-        cluster.stall(&[holder], 2_600, |_| ())
-    });
+    assert_takes_one_image(|cluster, holder, _| cluster.stall(&[holder], 2_600, |_| ()));
 }
 
 #[test]

@@ -49,7 +49,8 @@ fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessI
         let voters = cluster.map().voters(range);
         2 * voters.iter().filter(|seat| lost.contains(&seat.node)).count() >= voters.len()
     };
-    let mut ranges: Vec<_> = cluster.map().ranges().filter(is_stopped).map(|range| (range, survivor)).collect();
+    let mut ranges: Vec<_> =
+        cluster.map().ranges().filter(is_stopped).map(|range| (range, survivor)).collect();
     ranges.sort_unstable();
     cluster.order_rebuild(ranges);
     cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(FIRST));
