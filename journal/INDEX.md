@@ -54,6 +54,7 @@
 - [An access log that holds](decisions/a-log-that-holds.md). A command is logged before it is queued, or refused.
 - [Declined payments, and an account that never fills](decisions/declined-and-settled.md). A refusal is noted before it is reported, and a busy account has a tag for each minute.
 - [Deleting a span under an open snapshot](decisions/deleting-spans.md). Old values are copied aside first, and then the span goes at once.
+- [Ending a connection without a double write](decisions/ending-a-connection.md). A router closes a connection only at the end of a pipeline, with all its replies sent, unless the client hangs. A stop waits for that.
 - [A fair share of an overloaded router](decisions/fair-shares.md). A client that asks for less than its share skips the admission queue.
 - [A router with more clients than descriptors](decisions/full-routers.md). Descriptors that clients cannot take.
 - [Guards that outlast a reload, an expiry and a user's ingenuity](decisions/guards-that-hold.md). Reloads, expired ids and write-once users.
@@ -78,6 +79,7 @@
 - [Transactions across tags](decisions/transactions.md). Lock the cold keys, and commit in the hottest key's range as one ordinary write.
 - [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
 - [Giving stock clients no cause to resend a write that succeeded](decisions/what-clients-resend.md). New error words, logins that outlast a change of rights, and deadlines and stops that suit the two libraries that resend whole pipelines.
+- [Two things that no router can tell apart](decisions/what-no-router-can-tell.md). A write that crosses an earlier one's error, and a client's resend without `ONCE`, cannot be stopped by any router. Each looks exactly like a request that must run.
 - [Writes of many tags take turns](decisions/wide-writes-take-turns.md). A router's thread runs about 2,000 tags' worth of wide writes at a time. The others wait where refusing them costs nothing.
 
 ## Decisions: speed and scale
@@ -112,7 +114,7 @@
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
 - [The stalls under payments were the generator's](decisions/stalls-under-payments.md). `bench` began its schedule before its 2,000 connections had logged in, and a busy router took seconds to work that backlog off. It now connects first. Processes also enlarge their table of descriptors at their start.
-- [A new copy's image is streamed](decisions/streamed-images.md). One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
+- [A new copy's image is streamed](decisions/streamed-images.md). Reversed. One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 - [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
 - [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
 - [What the slowest requests wait for](decisions/the-tail.md). Background work rests, and no longer yields. Idle priority and short turns of the router were tried.
@@ -183,6 +185,7 @@
 - [Who asks the second copy](decisions/two-copies.md). The router asks both at once, and what that costs.
 - [A node that runs and cannot be reached](decisions/unreachable-nodes.md). Routers complain, and leaders hand over.
 - [Going on at once without a killed node](decisions/waived-leases.md). A router waives its leases for a node whose link closes, and nodes act on that without waiting for a tick. A kill costs a few round trips again, and not 0.75 s.
+- [Whose session it is](decisions/whose-session.md). A session belongs to one member, floors are kept for each, and readers have none. No date decides which writes count.
 - [Repair gives way to clients](decisions/yielding-to-clients.md). Repair slows while requests queue.
 
 ## Decisions: the rules and the command log
@@ -315,16 +318,19 @@
 
 ## Bugs: clients
 
+- [An `EXEC` that a change of rights aborted kept its watches, and was not logged](bugs/clients/aborted-exec-keeps-its-watches.md)
 - [Behind `TAGFULL`, a delete overtook an aborted transaction](bugs/clients/aborted-exec-lets-delete-pass.md)
 - [A transaction that a new password had aborted was repeated without its `WATCH`](bugs/clients/aborted-exec-loses-watch.md)
 - [A power cut could lose the lines of writes that took effect](bugs/clients/access-log-not-synced.md)
 - [A batch of writes ran twice](bugs/clients/batch-applied-twice.md)
 - [A bulk load floods a router's slow link](bugs/clients/bulk-load-floods-router-link.md)
+- [Connections were closed as strangers' with replies owed](bugs/clients/busy-connection-closed-as-stranger.md)
 - [After an outage, a connection that filled its link was refused for good](bugs/clients/busy-connection-refused-for-good.md)
 - [A repeat that was changed, or had others behind it, ran without its `WATCH`](bugs/clients/changed-exec-loses-watch.md)
 - [A reader could stall a router, or fill its memory](bugs/clients/config-get-stalls-router.md)
 - [Each DEL across tags took a round trip of its own](bugs/clients/cross-tag-deletes-serialize.md)
 - [Near a slow log's capacity, writes got `NOLOG`](bugs/clients/crowded-log-gets-nolog.md)
+- [A router's past date failed other routers' writes](bugs/clients/dates-decide-writes.md)
 - [Declined postings behind one duplicate failed the pipeline](bugs/clients/declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](bugs/clients/deep-pipeline-late-in-outage.md)
 - [Deep pipelines and large counts ran out of time in a healthy cluster](bugs/clients/deep-pipeline-refused.md)
@@ -335,11 +341,13 @@
 - [A descending page of an empty span found no range](bugs/clients/empty-page-finds-no-range.md)
 - [redis-rs takes an aborted transaction for done, after a read has failed under `WATCH`](bugs/clients/failed-read-leaves-watch.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](bugs/clients/failed-read-spoils-node-pool.md)
+- [The feed lacked pipelined `SET`s of one key](bugs/clients/feed-lacks-replaced-sets.md)
 - [One full follower failed a router's writes](bugs/clients/full-follower-blocks-renumbering.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](bugs/clients/full-tag-refuses-repeat.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
 - [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
+- [The manual was wrong about `MGET`, `EXISTS` and `DEL` beyond the limits](bugs/clients/long-delete-in-one-tag-refused.md)
 - [One command with long keys got others' writes refused by a slow log](bugs/clients/long-keys-fail-slow-log.md)
 - [A burst of refusals with long keys filled the access log's disk](bugs/clients/many-refusals-fill-log.md)
 - [A range that kept absorbing its neighbours never ticked](bugs/clients/merges-stop-id-clock.md)
@@ -351,6 +359,7 @@
 - [A sound access log was blamed for an outage](bugs/clients/outage-gets-nolog.md)
 - [After an outage, a long pipeline hung on its own refusals](bugs/clients/outage-hangs-long-pipeline.md)
 - [A long pipeline of transactions hung after a short outage](bugs/clients/outage-hangs-pipeline-of-transactions.md)
+- [A watched `EXEC` that failed for overload swallowed the replies behind it](bugs/clients/overloaded-exec-swallows-replies.md)
 - [A follower gave no disclaimer for a write that it was about to forget](bugs/clients/past-wrong-date-fails-writes.md)
 - [A write took effect with some of its keys missing from the access log](bugs/clients/paused-log-loses-writes.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](bugs/clients/pipeline-of-purges-refused.md)
@@ -358,17 +367,26 @@
 - [A watched transaction that only reads runs unguarded at its third repeat](bugs/clients/pipelined-watch-ends-aborts.md)
 - [COMMAND in a full transaction stalled a router](bugs/clients/queued-command-stalls-router.md)
 - [A pipeline that read each key before and after writing it was refused](bugs/clients/read-back-pipeline-refused.md)
+- [A reader's key reached routers' sessions, and the feed's stamps](bugs/clients/readers-key-reaches-sessions.md)
 - [A few refused requests filled the access log's disk](bugs/clients/refusal-floods-log.md)
 - [A burst of refusals gets others' writes refused on a slow log](bugs/clients/refusals-fail-slow-log.md)
 - [A failed WATCH was forgotten, or never let go](bugs/clients/refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](bugs/clients/refused-watch-spoils-pool.md)
+- [A removed user went on reading new values](bugs/clients/removed-user-reads-later-writes.md)
 - [A write could run twice under a new number](bugs/clients/renumbered-write.md)
+- [A repeat of a write that had been made got `ERR` or `DISKFULL`](bugs/clients/repeat-across-tags-gets-err.md)
+- [A `SCAN` that repeated `MATCH` stalled a router's thread](bugs/clients/repeated-match-stalls-router.md)
 - [A repeated refusal got an honest leader reported](bugs/clients/repeated-refusal-blames-leader.md)
 - [A transaction that was sent again ran without its `WATCH`](bugs/clients/resent-exec-loses-watch.md)
+- [`SCAN` let a user with a `{*}` prefix spell out other keys' names](bugs/clients/scan-reveals-others-keys.md)
 - [The example settlement account lost a posting with a fractional date](bugs/clients/settlement-float-date.md)
+- [A router that ran short of memory skipped a value twice](bugs/clients/short-memory-swallows-commands.md)
 - [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
 - [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
+- [A router's stop took half a second's pause for the end of a pipeline](bugs/clients/sigterm-cuts-asyncio-pipeline.md)
 - [A client that wrote before it read lost its replies](bugs/clients/sigterm-drops-pipelines-replies.md)
+- [A router's stop ended after 5 s, with replies still owed](bugs/clients/sigterm-outruns-pipeline.md)
+- [A router's stop reset a busy client's connection, with a reply unread](bugs/clients/sigterm-resets-unread-replies.md)
 - [A log that was read slowly stalled all of a router's clients](bugs/clients/slow-log-stalls-router.md)
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
@@ -377,6 +395,7 @@
 - [`TAGFULL` outlasted both of its cures](bugs/clients/tagfull-sticks.md)
 - [Writes overtook one that had failed](bugs/clients/tryagain-leaves-a-gap.md)
 - [A purge that got UNKNOWN deleted later writes](bugs/clients/unknown-delrange-lands-late.md)
+- [An `UNKNOWN` write across tags landed after the connection's next write](bugs/clients/unknown-write-lands-after-next.md)
 - [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
 - [A read of several tags was limited by what their range held](bugs/clients/wide-read-limited-by-range.md)
 - [Three small faults of a session](bugs/clients/write-once-refusal-unlogged.md)
@@ -487,12 +506,18 @@
 - [A settlement that had partly ended could not be confirmed while a node was down](bugs/disputes/settle-again-needs-every-node.md)
 - [`submit` called a settlement done when its holders fell silent](bugs/disputes/settle-claims-success.md)
 - [A dispute could not be settled through a copy with no version](bugs/disputes/settle-misses-leader.md)
+- [A suggested settlement left keys locked for good](bugs/disputes/settled-holder-leaves-keys-locked.md)
+- [A suggested settlement made a snapshot show a later write](bugs/disputes/settled-old-value-shows-later-write.md)
 - [A node that missed a settlement kept its version for good](bugs/disputes/settled-version-blocks-erasure.md)
 - [A lying leader could use a settlement twice](bugs/disputes/settlement-used-twice.md)
 - [One copy's altered value was served](bugs/disputes/single-source-altered.md)
 - [A split made a sound copy lose a vote](bugs/disputes/split-copies-disputed-list.md)
 - [After a split, `disputes` invented the version "absent"](bugs/disputes/split-shows-absent-version.md)
 - [A key that was wrong on the leader waited for its whole range to be hashed](bugs/disputes/wrong-leader-holds-its-key.md)
+
+## Bugs: feed
+
+- [A range that had absorbed hundreds lost records in every beat](bugs/feed/merged-range-loses-records.md)
 
 ## Bugs: links
 
@@ -557,6 +582,7 @@
 - [A range that was signed to begin empty began with the old copy of one that it had absorbed](bugs/rebuilds/empty-rebuild-serves-merged-copy.md)
 - [A range that was to begin empty began with a long-replaced copy](bugs/rebuilds/empty-rebuild-serves-old-copy.md)
 - [A range that was rebuilt empty waited for all its new voters](bugs/rebuilds/empty-rebuild-waits-for-down-voter.md)
+- [A repair's learner kept a rebuilt range from beginning](bugs/rebuilds/learner-keeps-rebuild-from-beginning.md)
 - [A range with no copy left held up the rebuild of all others](bugs/rebuilds/lost-range-with-open-repair.md)
 - [A copy that had once been full kept nothing at a later rebuild](bugs/rebuilds/once-full-keeps-nothing.md)
 - [The advice for an outdated survivor could lose another range](bugs/rebuilds/outdated-advice-loses-last-copy.md)
@@ -569,6 +595,7 @@
 - [A whole range was rebuilt again after an epoch, and lost writes](bugs/rebuilds/rebuild-replayed-after-epoch.md)
 - [A rebuild retired a lost node's healthy successor](bugs/rebuilds/rebuild-retires-namesake.md)
 - [New snapshots of a rebuilt range held old values](bugs/rebuilds/rebuild-revives-old-values.md)
+- [A rebuild from a deposed leader makes a payment that was declined](bugs/rebuilds/rebuild-runs-declined-payment.md)
 - [A rebuilt range never began beside a new voter with a full disk](bugs/rebuilds/rebuild-waits-for-full-voter.md)
 - [A voter that had missed a step of a move stopped every rebuild](bugs/rebuilds/rebuild-waits-for-stale-voter.md)
 - [A rebuilt range waits for operators if one new voter is down and another was paused](bugs/rebuilds/rebuilt-range-waits-after-pause.md)
@@ -576,6 +603,7 @@
 - [Retired nodes that were cut off went on serving](bugs/rebuilds/retired-nodes-cut-off.md)
 - [Lost nodes could not be named once successors had their names](bugs/rebuilds/reused-name-stops-rebuild.md)
 - [A lying survivor could alter a rebuilt range that had served](bugs/rebuilds/survivor-fills-late-voter.md)
+- [A `WATCH` outlasted a write after two empty rebuilds](bugs/rebuilds/watch-survives-second-rebuild.md)
 - [A former survivor with a new disk made its range again, empty](bugs/rebuilds/wiped-survivor-rebuilds-again.md)
 
 ## Bugs: repair
@@ -647,6 +675,7 @@
 - [Two processes counted as one node](bugs/replication/old-host-returns.md)
 - [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
+- [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)
 - [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
 - [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)
 - [A lying leader could have a read confirmed before it was sent](bugs/replication/read-confirmed-in-advance.md)
