@@ -68,7 +68,7 @@ pub fn answer(executor: &mut Executor, to: Peer, dispute: Dispute, bounds: &Span
         copy.is_whole()
             && copy.raft.is_ready()
             && !copy.has_unchecked()
-            && copy.applied() >= copy.ahead.dispute_at
+            && copy.applied() >= copy.ahead.barrier
     };
     if copy.filter(is_current).is_some_and(|copy| !copy.summary.disputes.contains(&dispute)) {
         executor.services.outgoing.out.send(to, HealthMessage::DisputeEnded(Box::new(dispute)));

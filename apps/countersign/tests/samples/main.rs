@@ -86,7 +86,7 @@ fn assert_holds_the_sample(cluster: &Cluster) {
 }
 
 fn is_about_a_copy(alert_kind: &str) -> bool {
-    alert_kind.starts_with("disk-") || alert_kind == "copy-diverged"
+    alert_kind.starts_with("disk-") || ["copy-diverged", "answers-differ"].contains(&alert_kind)
 }
 
 fn unpack(sample: &str, into: &Path) {

@@ -135,8 +135,9 @@ pub struct Ahead {
     pub is_still: bool,
     /// The snapshots that entries have lately opened, oldest first.
     pub opened: Vec<(countersign_types::snapshot::SnapshotId, Index)>,
-    /// The last entry that has its effect only as it is applied: a tick, one about a dispute, or one that closes or opens keys.
-    pub dispute_at: Index,
+    /// Nothing more is worked out until this entry is applied. A tick, an entry about a dispute, and one that closes or
+    /// opens keys have their effects only then.
+    pub barrier: Index,
     /// The last stamp among them, unless the summary has a higher one.
     pub stamp: Stamp,
     /// As they will be once these are applied.
@@ -327,7 +328,7 @@ impl Ahead {
             self.cutoffs.push((index, before_ms));
         }
         if matches!(outcome, Outcome::Dispute(_) | Outcome::Tick { .. }) {
-            self.dispute_at = index;
+            self.barrier = index;
         }
         if let Outcome::Write(Written { client: Some((ticket, reply)), .. }, _) = &outcome {
             self.reply_bytes += sessions::cost(reply);
@@ -335,7 +336,7 @@ impl Ahead {
                 self.resolved.push((index, name));
             }
             if countersign_kv::restore::changed_by(reply).is_some() {
-                self.dispute_at = index;
+                self.barrier = index;
             }
             match self.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
                 Some(seen) => {
@@ -499,9 +500,21 @@ impl Ahead {
         (changes, through)
     }
 
+    /// A purge's listing shows only applied entries, so none will do until those that open a snapshot or keep a piece are.
+    pub fn await_snapshots(&mut self) {
+        let is_such = |it: &Effect| it.space == Space::Past && it.value.is_some();
+        let places = self.newest.iter().filter(|place| self.effect(place).is_some_and(is_such));
+        self.barrier = places.map(|place| place.index).fold(self.barrier, Index::max);
+    }
+
+    /// Whether any of these sets or deletes this key of a client's.
+    pub fn writes(&self, key: &[u8]) -> bool {
+        self.get(Space::Data, key).is_some()
+    }
+
     /// Whether any of these writes may change the reply to a read.
     pub fn touches(&self, command: &Command) -> bool {
-        let is_written = |key: &Bytes| self.get(Space::Data, key).is_some() || self.changes_lock(key);
+        let is_written = |key: &Bytes| self.writes(key) || self.changes_lock(key);
         match command {
             _ if self.newest.is_empty() && self.purges.is_empty() => false,
             Command::One(_) | Command::Atomic { .. } => {

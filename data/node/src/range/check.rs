@@ -60,6 +60,8 @@ pub struct Checker {
     unstamped: Vec<(Index, ProcessId, Stamp)>,
     /// A leader that lies can make it dissent at will, so it drops its cached rows for that no sooner than this.
     forgets_at: Millis,
+    /// It has dissented in a replay, when it knew of no leader to tell.
+    has_untold_dissent: bool,
 }
 
 /// The last entry whose rows are in the caches, and its keys if it is a purge that needs them.
@@ -94,6 +96,10 @@ impl Checker {
         let is_awaited = !copy.raft.leads() && !env.local.is_replaying;
         let (after, mut fetch) = (copy.ahead.through.index, None);
         for (index, entry) in (after + 1..).zip(copy.raft.log().entries_after(after)) {
+            // That entry may be one that the copy logged itself, while it led.
+            if copy.applied() < copy.ahead.barrier {
+                self.waits_for = self.waits_for.max(copy.ahead.barrier);
+            }
             if copy.applied() < self.waits_for {
                 break;
             }
@@ -120,12 +126,8 @@ impl Checker {
                     Entered::Change(_) => Outcome::Step,
                     Entered::Inspect(inspection) => Outcome::Inspect(inspection),
                     Entered::Query(query) => Outcome::Query(query),
-                    Entered::Dispute(step) => {
-                        self.waits_for = index;
-                        Outcome::Dispute(step)
-                    }
+                    Entered::Dispute(step) => Outcome::Dispute(step),
                     ref action @ (Entered::Tick(ref tick) | Entered::Leap(ref tick)) => {
-                        self.waits_for = index;
                         Outcome::Tick { elapsed: tick.elapsed, is_leap: matches!(action, Entered::Leap(_)) }
                     }
                     // An earlier entry may make the range forget the write, and its leader may have applied that first.
@@ -166,9 +168,10 @@ impl Checker {
                     expiry::cutoff(permit, work.clock, copy)
                 }
                 // Its leader went by all that it had applied, which may be more than this copy knows to be committed.
-                Payload::Work(Work { former: former @ Some(_), ticket: Some(ticket), .. })
+                Payload::Work(Work { former, ticket: Some(ticket), .. })
                     if copy.applied() + 1 < index
-                        && !seals::is_rid_of(former, ticket, (&copy.summary, meaning)) =>
+                        && (copy.ahead.may_shed(&copy.summary.sessions)
+                            || !seals::is_rid_of(former, ticket, (&copy.summary, meaning))) =>
                 {
                     self.waits_for = copy.applied() + 1;
                     break;
@@ -213,7 +216,7 @@ impl Checker {
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
                         self.matched_after = index;
-                        dissent(copy, work, env, out);
+                        self.dissent(copy, work, env, out);
                         if env.now() >= self.forgets_at {
                             self.forgets_at = env.now() + ROUND_RETRY.most_ms;
                             out.push(Action::ForgetCached);
@@ -233,10 +236,6 @@ impl Checker {
                         {
                             self.unstamped.push((index, work.sender, fed.stamp.max(copy.newest_stamp())));
                         }
-                    }
-                    // Later entries are judged by the keys that it closes or opens.
-                    if reply.as_ref().and_then(kv::restore::changed_by).is_some() {
-                        self.waits_for = index;
                     }
                     outcome(
                         &work.job,
@@ -261,6 +260,26 @@ impl Checker {
             self.fetched_page = copy.summary.sessions.pages.iter().fold(0, |row, page| page.row.max(row));
         }
         Ok(fetch.map(|index| fetch_rows(copy, index)))
+    }
+
+    /// A replay reports it too. The copy may have matched its leader before the restart, and so have had the result
+    /// acknowledged.
+    #[cold]
+    fn dissent(&mut self, copy: &State, work: &Work, env: &Env, out: &mut Actions) {
+        // A copy that has applied more than its leader had may have dropped the session, and cannot judge a repeat.
+        let is_forgotten = |ticket| copy.summary.sessions.forgotten(ticket).is_some();
+        if work.job.is_repeat() && work.ticket.is_some_and(is_forgotten) {
+            return;
+        }
+        let when = if env.local.is_replaying { ", as the replay of this node's log shows" } else { "" };
+        differ(copy, &(subject(work) + when), out);
+        self.has_untold_dissent |= env.local.is_replaying;
+    }
+
+    /// Whether the copy should compare itself with the others, unasked.
+    #[inline]
+    pub fn take_untold_dissent(&mut self) -> bool {
+        std::mem::take(&mut self.has_untold_dissent)
     }
 
     /// Whether what it has worked out may be of entries that the log has dropped since.
@@ -371,7 +390,9 @@ pub fn work_out(
             Recall::New => {}
         }
     }
-    let (closed, clock) = (&summary.closed[..], clock::of_entry(summary, work.clock));
+    // A split that is not yet applied may give closed keys away, and they are then opened in another range's log.
+    let closed = &kv::restore::within(bounds, &summary.closed);
+    let clock = clock::of_entry(summary, work.clock);
     let reply = match &work.job {
         Job::Write(command) | Job::Read(command, ..) if kv::restore::refuses(closed, command) => None,
         Job::Write(command) | Job::Read(command, ..) => {
@@ -446,17 +467,6 @@ pub fn difference(copy: &State, subject: &str) -> Report {
 pub fn differ(copy: &State, subject: &str, out: &mut Actions) {
     out.report(difference(copy, subject));
     copy.raft.known_leader().into_iter().for_each(|leader| out.send(leader, Body::Image(ImageNote::Differ)));
-}
-
-#[cold]
-fn dissent(copy: &State, work: &Work, env: &Env, out: &mut Actions) {
-    // A copy that has applied more than its leader had may have dropped the session, and cannot judge a repeat.
-    let is_forgotten = |ticket| copy.summary.sessions.forgotten(ticket).is_some();
-    // In a replay, it has said so before it restarted.
-    if env.local.is_replaying || (work.job.is_repeat() && work.ticket.is_some_and(is_forgotten)) {
-        return;
-    }
-    differ(copy, &subject(work), out);
 }
 
 /// Brings the rows of the entry at `index`, and of some that follow it, into the caches.

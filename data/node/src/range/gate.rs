@@ -34,7 +34,7 @@ impl State {
         let keeps_keys = || self.latest().span == self.shape().span && !self.latest().is_frozen;
         let may_claim = || self.serves() && !self.shape().is_frozen && (self.is_settled() || keeps_keys());
         // A tick, a dispute, or the closing or opening of keys has its effect only once it is applied.
-        let is_worked_out = || !self.has_unchecked() && self.applied() >= self.ahead.dispute_at;
+        let is_worked_out = || !self.has_unchecked() && self.applied() >= self.ahead.barrier;
         let may_log = || may_claim() && !self.raft.is_transferring() && is_worked_out();
         let may_log_request = || may_log() && !self.ahead.may_shed(&self.summary.sessions);
         let may_answer = || self.raft.may_answer() && self.knows_snapshots(env);

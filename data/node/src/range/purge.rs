@@ -6,10 +6,10 @@
 
 use countersign_kv as kv;
 use countersign_kv::purge::Piece;
-use countersign_types::command::{Command, Op, Reply};
+use countersign_types::command::Reply;
 use countersign_types::disk::{DiskError, Rows};
 use countersign_types::wire::replica::{Job, Purge};
-use countersign_types::{Bytes, RangeId, Span};
+use countersign_types::{RangeId, Span};
 
 use super::ahead::Ahead;
 
@@ -54,8 +54,7 @@ impl Listed {
 
     /// For a leader, whose store does not show the old values that its unapplied entries will keep.
     pub fn unchanged(&self, range: RangeId, ahead: &Ahead) -> Option<Piece> {
-        let is_changed = |key: &Bytes| ahead.touches(&Command::One(Op::Get { key: key.clone() }));
-        Some(self.piece(range)?.without(is_changed))
+        Some(self.piece(range)?.without(|key| ahead.writes(key)))
     }
 }
 

@@ -284,6 +284,7 @@ impl Writes {
         let run =
             |newest: &mut ahead::Newest| kv::purge::run(span, within, clock, piece, newest, &mut effects);
         let Ok(Some(reply)) = evaluate::on_newest(&copy.ahead, store, limits, env, run)? else {
+            copy.ahead.await_snapshots();
             return Ok(Attempt::Blocked(Blocked::Cold));
         };
         if let Reply::Locked(lock) = reply {

@@ -126,6 +126,9 @@ impl Replica {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
             Err(error) => turn.out.push(Action::Halt(error)),
         }
+        if self.checker.take_untold_dissent() {
+            self.comparison.suspect(turn.out);
+        }
         self.state.ahead.note_stop();
         turn.out.decoded.clear();
     }

@@ -10,6 +10,7 @@ mod cuts;
 mod decisions;
 mod disks;
 mod disputes;
+mod entries;
 mod epochs;
 mod feed;
 mod forks;
