@@ -15,7 +15,9 @@ use countersign_types::rate::Bucket;
 use countersign_types::{Bytes, Millis};
 
 use crate::frame::Frame;
-use crate::limits::{ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, REFUSED_KEY_BYTES, USER_RECORDS};
+use crate::limits::{
+    ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, MAX_QUOTED_BYTES, REFUSED_KEY_BYTES, USER_RECORDS,
+};
 use crate::{Outcome, Service, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -213,7 +215,14 @@ impl AccessLog {
         std::mem::take(&mut self.skipped)
     }
 
-    pub(crate) fn push(&mut self, now_ms: Millis, record: Record) {
+    pub(crate) fn push(&mut self, now_ms: Millis, mut record: Record) {
+        if let (Event::Denied(_), Some(key)) = (record.event, &mut record.key)
+            && key.len() > MAX_QUOTED_BYTES
+            && self.is_behind()
+        {
+            // Any user can cause refusals, and their lines must not hold up others' writes.
+            *key = key[..MAX_QUOTED_BYTES].into();
+        }
         let has_room = match record.event {
             Event::Write(_) | Event::Outcome(_) | Event::PurgeFrom | Event::PurgeUntil => true,
             Event::WrongPassword | Event::NotLoggedIn => self.anonymous.take(now_ms, ANONYMOUS_RECORDS, 1),

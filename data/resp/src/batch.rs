@@ -32,13 +32,15 @@ pub(crate) enum Split {
     Failed(Failure),
 }
 
-/// Takes the first of `commands` that can leave together, if those are several. A read brings `reply_bytes`.
+/// Takes the first of `commands` that can leave together, if those are several. A read brings `reply_bytes`, and the
+/// values that `GET`s repeat from `SET`s must fit in `room_bytes`.
 pub(crate) fn of<'a>(
     commands: impl Iterator<Item = &'a EncodedCommand>,
     reply_bytes: usize,
+    room_bytes: usize,
 ) -> Option<(Few<Source>, EncodedCommand)> {
     let (mut members, mut sources) = (Few::<&EncodedCommand>::new(), Few::new());
-    let (mut bytes, mut keys, mut carried) = (0, 0, 0);
+    let (mut bytes, mut keys, mut carried, mut all_echoed_bytes) = (0, 0, 0, 0);
     for command in commands {
         let first = members.first().copied().unwrap_or(command);
         let earlier = earlier(&members, &sources, command);
@@ -61,9 +63,11 @@ pub(crate) fn of<'a>(
         let echoed_bytes = earlier.filter(|_| first.writes).map_or(0, |at| members[at].len());
         bytes += command.weight() + if command.writes { 0 } else { reply_bytes.max(echoed_bytes) };
         keys += usize::from(command.keys);
+        all_echoed_bytes += if source == Source::Node { 0 } else { echoed_bytes };
         let is_elsewhere = || command.form == Form::Across || group(command.key()) != group(first.key());
         if bytes > MAX_BATCH_BYTES
             || keys > MAX_COMMAND_KEYS
+            || all_echoed_bytes > room_bytes
             || (first.form != Form::Across && is_elsewhere())
         {
             break;
@@ -107,16 +111,19 @@ fn earlier(members: &[&EncodedCommand], sources: &[Source], new: &EncodedCommand
     Some(if let Source::Earlier(origin) = sources[last] { origin.into() } else { last })
 }
 
+/// Reads that repeat a value may make their replies `room_bytes` larger than the one that came.
 pub(crate) fn split<'a>(
     members: impl Iterator<Item = (&'a EncodedCommand, Source)>,
     reply: &EncodedReply,
+    room_bytes: usize,
 ) -> Split {
     let members: Few<_> = members.collect();
     let Some(values) = divide(&members, reply) else { return Split::Failed(Failure::Unknown) };
     // A repeat of a value counts toward the size of the reply, since each is written out. But writes have taken effect
     // by now, and their repeats were bounded when the batch was made.
     let only_reads = members.iter().all(|(command, _)| !command.writes);
-    let is_too_large = only_reads && values.iter().map(|it| it.len()).sum::<usize>() > MAX_REPLY_BYTES;
+    let is_too_large = only_reads
+        && values.iter().map(|it| it.len()).sum::<usize>() > MAX_REPLY_BYTES.min(reply.len() + room_bytes);
     match reply
         .fault()
         .and_then(|it| Value::Fault(it).aborts_command())

@@ -186,11 +186,12 @@ impl Shard {
     #[inline]
     pub fn handle_result(&mut self, tag: u64, result: Outcome) {
         let index = (tag >> u32::BITS) as usize;
-        let is_large = result.as_ref().is_ok_and(|reply| reply.len() >= SMALL_RESULT_BYTES);
+        let mut is_large = result.as_ref().is_ok_and(|reply| reply.len() >= SMALL_RESULT_BYTES);
         let slot = self.slots.wake(index).expect("a slot is kept while it has commands in flight");
         slot.in_flight -= 1;
         if let Some(connection) = &mut slot.connection {
             let flight = connection.session.handle_result(&mut self.service, Ticket(tag as u32), result);
+            is_large |= flight.is_batch();
             self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
             self.unblocked.extend(connection.session.has_command().then_some(index));
         } else {

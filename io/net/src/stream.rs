@@ -118,7 +118,8 @@ impl Stream {
         self.hung_up
     }
 
-    pub(crate) fn held_bytes(&self) -> usize {
+    /// What is left over from reading and from writing.
+    pub fn held_bytes(&self) -> usize {
         self.unread.len() + self.unsent.len()
     }
 

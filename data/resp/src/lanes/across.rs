@@ -91,7 +91,7 @@ impl Lanes {
             (places, _) = self.joinable(front, end, ready.filter(is_awaited));
         }
         let commands = places.iter().map_while(|&place| self[place].command());
-        let (sources, command) = batch::of(commands, self.usual_reply_bytes)?;
+        let (sources, command) = batch::of(commands, self.usual_reply_bytes, self.room_bytes)?;
         for (&place, &source) in places.iter().zip(&sources) {
             (self[place].source, self[place].has_left, self[place].joined) = (source, true, 0);
         }
@@ -169,7 +169,7 @@ impl Lanes {
         let commands = members.iter().filter_map(|&it| Some((self[it].command()?, self[it].source)));
         let split = match result {
             Ok(reply) if members.len() == 1 => Split::Replies(smallvec![reply]),
-            Ok(reply) => batch::split(commands, &reply),
+            Ok(reply) => batch::split(commands, &reply, self.room_bytes),
             Err(
                 Failure::DiskFull
                 | Failure::TagFull

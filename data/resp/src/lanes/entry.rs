@@ -90,6 +90,10 @@ impl Flight {
     pub fn writes(&self) -> bool {
         self.written_bytes > 0
     }
+
+    pub fn is_batch(&self) -> bool {
+        self.commands > 1
+    }
 }
 
 impl Entry {

@@ -89,6 +89,8 @@ pub(crate) struct Lanes {
     read: usize,
     /// A moving average of the size of results.
     pub(crate) usual_reply_bytes: usize,
+    /// How much more the session may hold. It says so before it polls, and before it settles.
+    pub(crate) room_bytes: usize,
 }
 
 impl Lanes {
@@ -332,7 +334,11 @@ impl Lanes {
         let count = self[front].flight.commands;
         let members = || self.lane(front).take(count.into()).map(|place| &self[place]);
         let split = match result {
-            Ok(reply) => batch::split(members().filter_map(|it| Some((it.command()?, it.source))), &reply),
+            Ok(reply) => batch::split(
+                members().filter_map(|it| Some((it.command()?, it.source))),
+                &reply,
+                self.room_bytes,
+            ),
             // The client did not ask for a batch, so it must not suffer for one, which may hold deletes that a full disk allows.
             Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_)) if count > 1 => {
                 Split::Divide(count)
@@ -365,7 +371,7 @@ impl Lanes {
             |&place: &usize| place < end && self[place].stopped.is_none() && self[place].holds == 0;
         let due = self.lane(front).take(most).take_while(may_leave);
         let (sources, command) =
-            batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes)?;
+            batch::of(due.map_while(|place| self[place].command()), self.usual_reply_bytes, self.room_bytes)?;
         sources.iter().fold(front, |place, &source| {
             (self[place].source, self[place].has_left) = (source, true);
             place + self[place].next as usize

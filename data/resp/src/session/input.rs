@@ -54,6 +54,7 @@ impl Session {
             let (command, request, bytes) = match parser.next(&mut input, max_bytes) {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {
+                    self.pace.unfinished_ms.take_if(|_| self.transaction.buffered_bytes() == 0);
                     let command = arguments.command();
                     let is_plain = is_settled
                         && is_authenticated

@@ -147,6 +147,7 @@ impl Session {
     /// group waits for it, so that a write reported as unknown is not overtaken while it is still being tried.
     #[inline]
     pub fn poll_command(&mut self, now_us: u32) -> Option<(Ticket, EncodedCommand)> {
+        self.lanes.room_bytes = self.room_bytes();
         self.lanes.poll(self.reach(), now_us)
     }
 
@@ -182,6 +183,7 @@ impl Session {
         }
         let clock_ms = self.deadline_clock(service.now_ms);
         let mut failed = Vec::new();
+        self.lanes.room_bytes = self.room_bytes();
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
             if let (Err(failure), true) = (&result, entry.writes()) {
                 failed.extend(Cause::of(failure).map(|cause| (number, cause)));
@@ -280,7 +282,7 @@ impl Session {
     pub fn buffered_bytes(&self) -> usize {
         let for_failures = self.order.dependencies.bytes();
         let input = self.parser.buffered_bytes() + self.transaction.buffered_bytes();
-        self.held_bytes() + input + for_failures + self.logging.bytes()
+        self.held_bytes() + self.output.spent_bytes() + input + for_failures + self.logging.bytes()
     }
 
     /// What will be freed without further input.

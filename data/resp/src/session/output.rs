@@ -97,7 +97,13 @@ impl Output {
         self.pieces.push_back(Piece::Text(last.into(), std::mem::take(&mut self.written)));
     }
 
-    /// The memory that it holds, which is none only if all is written.
+    /// What has been written of a buffer that cannot be freed yet.
+    #[inline]
+    pub(super) fn spent_bytes(&self) -> usize {
+        self.written + if let Some(Piece::Text(_, start)) = self.pieces.front() { *start } else { 0 }
+    }
+
+    /// The memory that its unwritten bytes take, which is none only if all is written.
     #[inline]
     pub(super) fn len(&self) -> usize {
         self.pieces_bytes + self.last.len() - self.written

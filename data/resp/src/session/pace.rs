@@ -60,6 +60,8 @@ pub(super) struct Pace {
     late_ms: [Option<Millis>; 2],
     /// When the oldest request arrived whose reply has not been written.
     pub(super) unwritten_ms: Option<Millis>,
+    /// When the request or the transaction began that its client has yet to finish.
+    pub(super) unfinished_ms: Option<Millis>,
     pub(super) has_written: bool,
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
@@ -170,9 +172,10 @@ impl Session {
         self.pace.must_read_on()
     }
 
-    /// If its client has never sent a write: since when it has had replies to fetch.
+    /// If its client has never sent a write: since when it has had replies to fetch, or a request or a transaction to finish.
     pub fn reader_behind_since_ms(&self) -> Option<Millis> {
-        self.pace.unwritten_ms.filter(|_| !self.pace.has_written && self.held.writing_bytes == 0)
+        let since_ms = self.pace.unwritten_ms.into_iter().chain(self.pace.unfinished_ms).min();
+        since_ms.filter(|_| !self.pace.has_written && self.held.writing_bytes == 0)
     }
 
     /// For input that may have lain unread since `since_ms`, with `bytes` of its pipeline come so far. If that wait counts
@@ -278,7 +281,9 @@ impl Session {
     }
 
     pub(super) fn tick_pace(&mut self, now_ms: Millis) {
+        let is_unfinished = self.parser.is_midway() || self.transaction.buffered_bytes() > 0;
         let pace = &mut self.pace;
+        pace.unfinished_ms = is_unfinished.then(|| pace.unfinished_ms.unwrap_or(now_ms));
         if std::mem::take(&mut pace.had_large_reply) {
             pace.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
         }

@@ -64,6 +64,11 @@ impl Session {
         if self.login.library.times_only_writing() { self.pace.room.share_bytes } else { 0 }
     }
 
+    #[inline]
+    pub(super) fn room_bytes(&self) -> usize {
+        self.pace.room.held_bytes().saturating_sub(self.held_bytes()).max(LEAST_ROOM_BYTES)
+    }
+
     /// The result, or a failure in its place if there is no room to keep it. A write has happened all the same.
     #[inline]
     pub(super) fn keep_if_room(&self, Ticket(number): Ticket, result: Outcome) -> Outcome {

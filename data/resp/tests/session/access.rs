@@ -1,11 +1,13 @@
 //! The access log, and the counts of commands.
 
-use countersign_resp::access::{AccessLog, Event, Record};
+use std::sync::Arc;
+
+use countersign_resp::access::{AccessLog, Event, Position, Record, Sink};
 use countersign_resp::{Admission, CommandCount};
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::{Bytes, Failure};
 
-use crate::world::World;
+use crate::world::{Records, World};
 
 pub fn logged(world: &mut World, requests: &str) -> Vec<String> {
     world.call(requests);
@@ -158,4 +160,30 @@ fn a_flood_of_refusals_with_long_keys_is_counted_and_hides_no_login() {
     (0..1_000).for_each(|_| world.script(&format!("{refused} => -NOPERM...")));
     assert_eq!(world.service.access.take_skipped(), 1_000 - 512);
     assert_eq!(logged(&mut world, "AUTH secret").last().unwrap(), "default LoggedIn -");
+}
+
+#[derive(Debug, Default)]
+struct Behind(Records);
+
+impl Sink for Behind {
+    fn write(&self, record: Record) {
+        self.0.write(record);
+    }
+
+    fn flush(&self) -> Result<Option<Position>, String> {
+        self.0.flush()
+    }
+
+    fn is_behind(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_log_that_is_behind_gets_only_the_start_of_a_refused_key() {
+    let (mut world, log) = (World::new(), Arc::<Behind>::default());
+    world.call("AUTH tenant secret");
+    world.service.access = AccessLog::new(log.clone(), false);
+    world.call(&format!("GET {}", "k".repeat(MAX_KEY_BYTES)));
+    assert_eq!(log.0.0.lock().unwrap()[0].key, Some("k".repeat(128).into()));
 }

@@ -76,3 +76,32 @@ fn a_pipeline_is_read_to_its_end_though_its_room_has_shrunk() {
     assert_eq!(world.take_first_words().iter().filter(|word| word.starts_with('-')).count(), 100_000);
     world.script("GET a => $1 1");
 }
+
+#[test]
+fn gets_that_repeat_a_value_stay_within_their_room() {
+    let set = format!("SET a {}", "v".repeat(2_000));
+    for first in ["GET a", &set] {
+        let mut world = with_free(32 * MIB);
+        world.call(&set);
+        world.send(&format!("{first}{}", "; GET a".repeat(400)));
+        let mut replies = 0;
+        while !world.session.is_idle() {
+            world.run_commands();
+            assert!(world.session.buffered_bytes() < 300 << 10, "{}", world.session.buffered_bytes());
+            replies += world.take_first_words().iter().filter(|word| word.starts_with(['$', '+'])).count();
+        }
+        assert_eq!(replies, 401);
+    }
+}
+
+#[test]
+fn a_reply_counts_until_all_of_it_is_written() {
+    let mut world = with_free(512 * MIB);
+    world.send("MGET large large");
+    world.run_commands();
+    while world.session.output().len() < MIB {
+        world.session.advance_output(&mut world.service, world.session.output().len());
+    }
+    world.session.advance_output(&mut world.service, 2 * MIB);
+    assert!(world.session.buffered_bytes() >= 2 * MIB);
+}

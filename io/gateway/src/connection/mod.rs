@@ -94,7 +94,7 @@ impl Connection {
     }
 
     pub fn buffered_bytes(&self) -> usize {
-        self.session.buffered_bytes() + self.left_over.len()
+        self.session.buffered_bytes() + self.left_over.len() + self.stream.held_bytes()
     }
 
     pub fn can_write(&self) -> bool {
@@ -107,7 +107,7 @@ impl Connection {
     }
 
     /// Whether closing it would make no stock client repeat a write. Either its client has long since timed out or hangs,
-    /// or it only reads, and is slow to fetch its replies.
+    /// or it only reads, and is slow to fetch its replies or to finish what it has begun.
     pub fn may_be_evicted(&self, now_ms: Millis) -> bool {
         let moved_ms = self.read_ms.max(self.written_ms);
         now_ms >= self.session.reader_behind_since_ms().unwrap_or(moved_ms) + HUNG_CLIENT_MS

@@ -456,3 +456,20 @@ fn a_client_that_has_written_is_never_evicted_while_it_takes_replies() {
         assert!(pair.connection.may_be_evicted(2 * HUNG_CLIENT_MS));
     }
 }
+
+#[test]
+fn a_reader_cannot_keep_its_memory_by_trickling() {
+    for (first, more, is_evicted) in [
+        ("MULTI\r\nECHO a\r\n", "PING\r\n", true),
+        ("*2\r\n$4\r\nECHO\r\n$999\r\n", "v", true),
+        ("MULTI\r\nECHO a\r\n", "EXEC\r\nMULTI\r\nECHO a\r\n", false),
+        ("ECHO", " a\r\nECHO", false),
+    ] {
+        let mut pair = Pair::of("any", "1");
+        for now_ms in (0..=HUNG_CLIENT_MS).step_by(1_000) {
+            pair.send(if now_ms == 0 { first } else { more });
+            (0..2).for_each(|_| _ = pair.turn(now_ms));
+        }
+        assert_eq!(pair.connection.may_be_evicted(HUNG_CLIENT_MS), is_evicted, "{first:?}");
+    }
+}
