@@ -7,11 +7,13 @@
 //! - `wants` says which rows a command uses, and how.
 //! - `conflict` is the check that every evaluation makes first. A command that fails it has no effect, and waits.
 //! - `steps` runs the steps.
+//! - `rulings` keeps the change feed right when operators settle a locked row.
 //! - `bounds` holds a step to the limits on commands.
 
 mod bounds;
 mod conflict;
 pub mod rows;
+pub mod rulings;
 mod steps;
 mod wants;
 

@@ -110,15 +110,21 @@ pub struct Holder {
 /// How a row is locked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Held {
-    Read { holders: u32 },
+    Read {
+        holders: u32,
+    },
     Add(Additions),
     Write,
+    /// Operators have ruled on the row beneath holders that may change it. It admits no more.
+    Ruled {
+        holders: u32,
+    },
 }
 
 /// The `ADD` steps that hold a balance. Any of them may yet commit, or not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Additions {
-    holders: u32,
+    pub(super) holders: u32,
     debits: i64,
     credits: i64,
     /// The highest of any holder since the key was last free. One that has left can only make another wait.
@@ -153,6 +159,7 @@ impl Held {
                     floor: open.floor,
                 }))
             }
+            (Self::Ruled { holders: holders @ 2.. }, _) => Some(Self::Ruled { holders: holders - 1 }),
             _ => None,
         }
     }

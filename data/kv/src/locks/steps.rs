@@ -45,7 +45,11 @@ pub(crate) fn run(
         Ask::Decide(_) => unreachable!("it has a draft of its own"),
     };
     let fault = if let Told::Refused(fault) = told { Some(fault) } else { None };
-    Ok(draft.finish(fault).map_or(told, Told::Refused))
+    let told = draft.finish(fault).map_or(told, Told::Refused);
+    if let Ask::Finish(_) = ask {
+        super::rulings::record_freed(effects, source)?;
+    }
+    Ok(told)
 }
 
 /// The name that a range must never decide after this reply. The range keeps those apart from its rows, since a name

@@ -6,6 +6,7 @@ use countersign_kv::snapshot::List;
 use countersign_kv::taping;
 use countersign_types::command::{Command, Effect, Op, Route};
 use countersign_types::feed::{Beat, Change, Stamp, Tape};
+use countersign_types::transaction::Ask;
 use countersign_types::{Bytes, Span, keys};
 
 use crate::env::Env;
@@ -22,6 +23,8 @@ pub struct Fed {
 pub struct Taped {
     pub home: Bytes,
     pub tape: Tape,
+    /// Its effects are in the record that its transaction's home has made.
+    is_finish: bool,
 }
 
 /// What a router's write must follow, given the stamp in its seal.
@@ -38,23 +41,24 @@ pub fn readers(sealed: Option<Stamp>, begun: Beat) -> Stamp {
 /// Where a write that is about to be worked out notes its changes, if the node keeps records.
 #[inline]
 pub fn blank(command: &Command, env: &Env) -> Option<Box<Taped>> {
+    let is_finish = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Finish(_)));
     let has_none = || match command {
-        Command::Across(step) => step.decisions().is_empty(),
+        Command::Across(step) => step.decisions().is_empty() && !is_finish,
         other => matches!(other, Command::One(Op::Set { .. })) || !other.changes_data(),
     };
     if !env.keeps_records() || has_none() {
         return None;
     }
     let Route::At(key) = command.route() else { return None };
-    let tape = Tape::with_capacity(countersign_kv::command_bytes(command));
-    Some(Taped { home: keys::group(key).into(), tape }.into())
+    let tape = Tape::with_capacity(if is_finish { 0 } else { countersign_kv::command_bytes(command) });
+    Some(Taped { home: keys::group(key).into(), tape, is_finish }.into())
 }
 
 /// Ends that, once the write has had these effects. A restore's steps have noted nothing themselves.
 #[inline]
 pub fn filled(records: Option<Box<Taped>>, effects: &[Effect]) -> Option<Box<Taped>> {
     let mut records = records.filter(|_| !effects.is_empty())?;
-    if records.tape.bytes().is_empty() {
+    if records.tape.bytes().is_empty() && !records.is_finish {
         effects.iter().for_each(|effect| taping::effect(effect, &mut records.tape));
         records.tape.end_record();
     }
@@ -79,5 +83,5 @@ fn one(span: &Span, write: impl FnOnce(&mut Tape)) -> Box<Taped> {
     let mut tape = Tape::default();
     write(&mut tape);
     tape.end_record();
-    Taped { home: span.start.clone(), tape }.into()
+    Taped { home: span.start.clone(), tape, is_finish: false }.into()
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use countersign_kv as kv;
 use countersign_raft::Environment;
 use countersign_types::command::Effect;
 use countersign_types::dispute::DisputeStep;
@@ -96,13 +97,27 @@ impl Scrubbing<'_> {
             key,
             value,
         }));
+        let (mut recorded, mut locks) = (Vec::new(), Vec::new());
+        for row in &rows {
+            let is_agreed = |lock: &Effect| {
+                let open = copy.summary.disputes.iter().map(|it| (it.row.space, &it.row.key));
+                !open.chain(rows.iter().map(|it| (it.space, &it.key))).any(|it| it == (lock.space, &lock.key))
+            };
+            let lock = kv::locks::rulings::put_off(row, turn.store).expect("locks are in memory");
+            match lock.filter(|it| copy.summary.meaning > kv::FIRST_MEANING && is_agreed(it)) {
+                Some(lock) => locks.push(lock),
+                None => recorded.push(row.clone()),
+            }
+        }
         // An earlier release may have applied it on another copy, and gave it no stamp.
         if !rows.is_empty() && copy.summary.chain != UNCHAINED {
-            let (stamp, records) =
-                (copy.summary.stamp.after(Default::default()), stamps::rulings(&rows, &copy.shape().span));
+            let (stamp, records) = (
+                copy.summary.stamp.after(Default::default()),
+                stamps::rulings(&recorded, &copy.shape().span),
+            );
             changes::note(Fed { stamp, records: Some(records) }, &mut copy.summary, turn.store, turn.env);
         }
-        for row in rows {
+        for row in rows.into_iter().chain(locks) {
             changes::store(Change::Ruling(row), &mut copy.summary, turn.store);
         }
         turn.out.need(Duty::Tick);

@@ -282,3 +282,22 @@ fn a_page_on_a_slow_link_is_sent_once_and_again_only_if_it_is_lost() {
     fed.twist = Box::new(Some);
     assert_eq!(fed.whole(), ["k=k"]);
 }
+
+#[test]
+fn a_ruling_on_a_locked_balance_does_not_undo_the_payment_that_holds_it() {
+    use crate::transactions::{ALICE, BANK, atomic, await_no_locks, is_finish, stop_at, two_ranges};
+
+    for kind in [StepKind::Add { delta: -30, floor: None }, StepKind::Adjust { delta: -30, floor: None }] {
+        let mut fed = Fed::turn_on(two_ranges(3));
+        let credit = Step { key: bytes(BANK), kind: StepKind::Add { delta: 30, floor: None } };
+        stop_at(&mut fed, atomic([Step { key: bytes(ALICE), kind }, credit]), is_finish);
+        fed.await_result(0).unwrap();
+        let dispute = disputes::dispute(&mut fed, Space::Data, ALICE.as_bytes());
+        let ruling = disputes::ruling(&fed, &dispute, Some("100"));
+        disputes::settle(&mut fed, ruling);
+        fed.lose(|_| false);
+        await_no_locks(&mut fed);
+        let records = fed.whole();
+        assert_eq!((records.len(), records.last()), (2, Some(&format!("{ALICE}=70"))));
+    }
+}

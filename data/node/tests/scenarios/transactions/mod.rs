@@ -23,7 +23,7 @@ pub const ALICE: &str = "{alice}balance";
 pub const BANK: &str = "{zenith}balance";
 
 /// Each account holds 100, and both routers have links to every node.
-fn two_ranges(nodes: usize) -> Cluster {
+pub fn two_ranges(nodes: usize) -> Cluster {
     let mut cluster = Cluster::new(nodes, 1);
     cluster.split("{m}");
     cluster.settle();
@@ -36,7 +36,7 @@ fn adjust(account: &str, delta: i64) -> Step {
     Step { key: bytes(account), kind: StepKind::Adjust { delta, floor: Some(0) } }
 }
 
-fn atomic(steps: impl Into<Vec<Step>>) -> Command {
+pub fn atomic(steps: impl Into<Vec<Step>>) -> Command {
     Command::One(Write::Steps { steps: steps.into() }.into())
 }
 
