@@ -9,7 +9,7 @@ use countersign_types::disk::Space;
 use countersign_types::feed::{Gap, Record};
 use countersign_types::{Bytes, ProcessId};
 
-use crate::checks::Feed;
+use crate::checks::{Feed, Keepers};
 use crate::process::Program;
 use crate::world::World;
 use crate::{SECOND, Verdict};
@@ -27,6 +27,7 @@ pub struct Archive {
     /// What each feeder has in memory.
     gathered: [Vec<Record>; 2],
     pub checks: Feed,
+    pub keepers: Keepers,
     /// The values that operators have signed for disputed rows.
     pub rulings: Vec<(Space, Bytes, Option<Bytes>)>,
 }
@@ -60,8 +61,8 @@ impl World<'_> {
             };
             match event {
                 Event::Cut(cut) => {
-                    archive.checks.note_cut(cut.beat);
                     archive.unfinished.push_back(Unfinished { cut: cut.clone(), shares: vec![None; count] });
+                    self.archive.checks.note_cut(cut.beat, self.time);
                     self.trace(format_args!("feed: {cut:?}"));
                 }
                 Event::Rival(beat) => return Err(format!("a feeder finds another archive, at beat {beat}")),

@@ -15,10 +15,6 @@ impl Tally {
         self.0.get(what).copied().unwrap_or_default()
     }
 
-    pub(crate) fn has_any(&self, prefix: &str) -> bool {
-        self.0.iter().any(|(what, count)| what.starts_with(prefix) && *count > 0)
-    }
-
     pub fn merge(&mut self, other: &Tally) {
         other.0.iter().for_each(|(what, count)| self.add(what, *count));
     }

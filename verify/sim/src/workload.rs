@@ -411,7 +411,7 @@ impl World<'_> {
         workload.clients[index].task = Some(task);
         let command = match self.scenario.genesis.charter.feeders.is_empty() {
             true => command,
-            false => self.archive.checks.note_sent(index, peer, command),
+            false => self.archive.checks.note_sent(index, peer, command, self.time),
         };
         router.submit_across(now, index as u64, command.clone());
         self.trace(format_args!("client {index} sends {command:?}"));
@@ -444,7 +444,7 @@ impl World<'_> {
 
     fn answer(&mut self, index: usize, result: Result<Reply, Failure>) -> Verdict {
         self.trace(format_args!("client {index} gets {result:?}"));
-        self.archive.checks.note_result(index, &result);
+        self.archive.checks.note_result(index, &result, self.time);
         self.tally.add(if result.is_ok() { "operations answered" } else { "operations failed" }, 1);
         if let Ok(Reply::Purged { rest }) = &result {
             self.tally.add(if rest.is_some() { "purges continued" } else { "purges finished" }, 1);

@@ -381,6 +381,7 @@ impl<'a> World<'a> {
             }
         }
         self.process_mut(id).outbox.messages = messages;
+        self.watch_keeper(id);
         self.check_turn(id).or_else(|why| self.judge(why))?;
         self.check_log(id).or_else(|why| self.judge(why))?;
         match from.guest {

@@ -8,9 +8,12 @@
 //! | A beat is a consistent cut | No write comes before one that its router had acknowledged before it was sent |
 //! | A beat is whole | It has all that was acknowledged before the beat before it was fixed |
 //! | A backup's snapshot is marked | It reads as the replay did at its marks |
-//! | A gap has a cause | Some node has lied, or lost or altered what it stored |
+//! | A gap has a cause | Since its beat began, two nodes of its keys have lied, or lost or altered what they stored. Or operators have vouched for one |
+//!
+//! A gap excuses only the writes to its keys that were under way during its beat, and that two such faults followed. What
+//! those may have changed is *unsure*, until a later record gives its value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_kv::locks::Given;
 use countersign_kv::{self as kv, Clock, once};
@@ -18,13 +21,14 @@ use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::Space;
 use countersign_types::feed::{Beat, Change, Gap, GapReason, Record};
 use countersign_types::snapshot::{Manage, Owner, SnapshotId};
-use countersign_types::{Bytes, Failure, Peer, Span};
+use countersign_types::{Bytes, Failure, Peer, Span, keys};
 
-use crate::Verdict;
 use crate::workload::number;
 use crate::world::World;
+use crate::{Micros, Verdict};
 
-type Rows = BTreeMap<(Space, Bytes), Bytes>;
+type Row = (Space, Bytes);
+type Rows = BTreeMap<Row, Bytes>;
 
 /// What shows that a record is of one command: a register with its unique value, or an id's row with no value.
 type Name = (Bytes, Bytes);
@@ -36,24 +40,38 @@ struct Sent {
     sent_at: usize,
     acknowledged: Option<(usize, Peer, Reply)>,
     is_refused: bool,
-    /// Its beat, its place among all records, and the reply that the replay gave.
-    recorded: Option<(Beat, usize, Reply)>,
+    may_be_lost: bool,
+    /// Its beat, its place among all records, and the reply that the replay gave if its rows were sure.
+    recorded: Option<(Beat, usize, Option<Reply>)>,
+}
+
+/// Any command that may write. It has no end while it may yet take effect.
+struct Attempt {
+    command: Command,
+    sent: Micros,
+    ended: Option<Micros>,
 }
 
 #[derive(Default)]
 pub struct Feed {
     events: usize,
-    /// By client.
-    under_way: BTreeMap<usize, (Command, Peer)>,
+    /// By client, each with its place among the attempts.
+    under_way: BTreeMap<usize, (Command, Peer, Option<usize>)>,
+    attempts: Vec<Attempt>,
     sent: BTreeMap<Name, Sent>,
     pub cuts: usize,
     /// Each cut's beat, by the event at which it was fixed.
     fixed: BTreeMap<usize, Beat>,
+    fixed_at: BTreeMap<Beat, Micros>,
     records: usize,
     rows: Rows,
+    /// Each with the last beat that may lack a change to it.
+    unsure: BTreeMap<Row, Beat>,
     /// What each snapshot should hold, and what clients have read in it.
-    marked: BTreeMap<SnapshotId, Vec<(Span, Rows)>>,
+    marked: BTreeMap<SnapshotId, Vec<(Span, Rows, BTreeSet<Row>)>>,
     read: Vec<(SnapshotId, Bytes, Bytes)>,
+    /// Where a gap may have taken a mark.
+    unmarked: Vec<Span>,
     has_gap: bool,
 }
 
@@ -63,6 +81,20 @@ fn name(command: &Command) -> Option<(Name, &Op)> {
             Some(((key.clone(), value.clone()), op))
         }
         Command::One(op) => Some(((once::key_of(op)?, Bytes::new()), op)),
+        _ => None,
+    }
+}
+
+fn rows_of(op: &Op) -> impl Iterator<Item = Row> {
+    op.keys().map(|key| (Space::Data, key.clone())).chain(once::key_of(op).map(|id| (Space::Once, id)))
+}
+
+/// The row whose whole value this gives.
+fn stated(change: &Change) -> Option<(Row, Option<Bytes>)> {
+    match change.clone() {
+        Change::Set { key, value } => Some(((Space::Data, key), Some(value))),
+        Change::Delete { key } => Some(((Space::Data, key), None)),
+        Change::Once { group, id, kept } => Some(((Space::Once, once::key(&group, &id)), kept)),
         _ => None,
     }
 }
@@ -97,7 +129,7 @@ fn put(row: (Space, Bytes), value: Option<Bytes>, rows: &mut Rows) {
 
 impl Feed {
     /// Returns the command as a real client would send it, and makes every snapshot a backup's.
-    pub fn note_sent(&mut self, client: usize, router: Peer, command: Command) -> Command {
+    pub fn note_sent(&mut self, client: usize, router: Peer, command: Command, now: Micros) -> Command {
         self.events += 1;
         if let Some((name, op)) = name(&command) {
             let (router, sent_at) = (Some(router), self.events);
@@ -107,6 +139,7 @@ impl Feed {
                 sent_at,
                 acknowledged: None,
                 is_refused: false,
+                may_be_lost: false,
                 recorded: None,
             };
             self.sent
@@ -114,7 +147,10 @@ impl Feed {
                 .and_modify(|it| _ = it.router.take_if(|_| it.acknowledged.is_none()))
                 .or_insert(first);
         }
-        self.under_way.insert(client, (command.clone(), router));
+        let attempt =
+            (command.writes() || matches!(command, Command::Snapshots(_))).then_some(self.attempts.len());
+        self.attempts.extend(attempt.map(|_| Attempt { command: command.clone(), sent: now, ended: None }));
+        self.under_way.insert(client, (command.clone(), router, attempt));
         match command {
             Command::Atomic { watches, ops } => Command::transaction(watches, ops),
             Command::Snapshots(ref manage) if let Manage::Create { life_ms, .. } = **manage => {
@@ -124,8 +160,11 @@ impl Feed {
         }
     }
 
-    pub fn note_result(&mut self, client: usize, result: &Result<Reply, Failure>) {
-        let Some((command, router)) = self.under_way.remove(&client) else { return };
+    pub fn note_result(&mut self, client: usize, result: &Result<Reply, Failure>, now: Micros) {
+        let Some((command, router, attempt)) = self.under_way.remove(&client) else { return };
+        if let Some(at) = attempt.filter(|_| *result != Err(Failure::Unknown)) {
+            self.attempts[at].ended = Some(now);
+        }
         self.events += 1;
         match (name(&command).and_then(|(name, _)| self.sent.get_mut(&name)), result) {
             (Some(sent), Ok(reply)) => {
@@ -141,9 +180,19 @@ impl Feed {
         }
     }
 
-    pub fn note_cut(&mut self, beat: Beat) {
+    pub fn note_cut(&mut self, beat: Beat, now: Micros) {
+        self.fixed_at.insert(beat, now);
         (self.events, self.cuts) = (self.events + 1, self.cuts + 1);
         self.fixed.insert(self.events, beat);
+    }
+
+    fn apply(&mut self, beat: Beat, change: &Change) -> Verdict {
+        if let Some((row, _)) = stated(change)
+            && self.unsure.get(&row).is_some_and(|last| *last < beat)
+        {
+            self.unsure.remove(&row);
+        }
+        replay(change, &mut self.rows)
     }
 
     fn check_record(&mut self, beat: Beat, record: &Record) -> Verdict {
@@ -155,7 +204,8 @@ impl Feed {
         });
         if let Some(name) = name {
             let sent = self.sent.get_mut(&name).ok_or("no client sent it")?;
-            let named = sent.op.keys().map(|key| (Space::Data, key.clone())).chain([(Space::Once, name.0)]);
+            let (named, is_sure) =
+                (rows_of(&sent.op), rows_of(&sent.op).all(|it| !self.unsure.contains_key(&it)));
             let before =
                 Rows::from_iter(named.filter_map(|row| Some((row.clone(), self.rows.get(&row)?.clone()))));
             let row = |((space, key), value)| Effect { space, key, value: Some(value) };
@@ -164,20 +214,23 @@ impl Feed {
             let reply =
                 kv::execute(&sent.op, clock, &mut Given(&given), &mut effects).expect("they are in memory");
             ensure!(
-                sent.recorded.replace((beat, self.records, Reply::One(reply))).is_none(),
+                sent.recorded.replace((beat, self.records, is_sure.then_some(Reply::One(reply)))).is_none(),
                 "it comes twice"
             );
             let [mut expected, mut found] = [before.clone(), before];
             effects.into_iter().for_each(|it| put((it.space, it.key), it.value, &mut expected));
             record.changes.iter().try_for_each(|change| replay(change, &mut found))?;
             ensure!(
-                found == expected || self.has_gap,
+                found == expected || !is_sure,
                 "after the records before it, its command leaves {expected:?}"
             );
         }
         for change in &record.changes {
             match change {
-                Change::Set { key, value } if key.ends_with(b"counter") && !self.has_gap => {
+                Change::Set { key, value }
+                    if key.ends_with(b"counter")
+                        && !self.unsure.contains_key(&(Space::Data, key.clone())) =>
+                {
                     let before = number(self.rows.get(&(Space::Data, key.clone())))?;
                     ensure!(number(Some(value))? == before + 1, "the counter held {before}");
                 }
@@ -187,13 +240,18 @@ impl Feed {
                         .iter()
                         .filter(|((space, key), _)| *space == Space::Data && span.contains(key));
                     let data = data.map(|(row, value)| (row.clone(), value.clone())).collect();
-                    self.marked.entry(*id).or_default().push((span.clone(), data));
+                    self.marked.entry(*id).or_default().push((
+                        span.clone(),
+                        data,
+                        self.unsure.keys().cloned().collect(),
+                    ));
                 }
                 _ => {}
             }
-            replay(change, &mut self.rows)?;
+            self.apply(beat, change)?;
         }
-        if record.home.starts_with(b"{bank") && !self.has_gap {
+        let is_unsure = |(space, key): &Row| *space == Space::Data && key.starts_with(&record.home);
+        if record.home.starts_with(b"{bank") && !self.unsure.keys().any(is_unsure) {
             let accounts = self.rows.range((Space::Data, record.home.clone())..);
             let balances = accounts.take_while(|((_, key), _)| key.starts_with(&record.home));
             let sum = balances.map(|(_, value)| number(Some(value))).sum::<Verdict<i64>>()?;
@@ -204,15 +262,17 @@ impl Feed {
 
     fn check_order(&self) -> Verdict {
         let mut recorded = Vec::new();
-        for Sent { op, acknowledged, is_refused, recorded: record, router, sent_at } in self.sent.values() {
+        for Sent { op, acknowledged, is_refused, may_be_lost, recorded: record, router, sent_at } in
+            self.sent.values()
+        {
             let Some((beat, place, replayed)) = record else {
-                ensure!(acknowledged.is_none() || self.has_gap, "the feed lacks {op:?}");
+                ensure!(acknowledged.is_none() || *may_be_lost, "the feed lacks {op:?}");
                 continue;
             };
             ensure!(!is_refused, "the feed has {op:?}, which was refused");
             if let Some((at, _, reply)) = acknowledged {
                 ensure!(
-                    reply == replayed || self.has_gap,
+                    replayed.as_ref().is_none_or(|it| it == reply),
                     "{op:?} got {reply:?}, but {replayed:?} by the feed"
                 );
                 let due = self.fixed.range(at..).nth(1).map(|(_, beat)| beat);
@@ -246,10 +306,15 @@ impl Feed {
     /// An account may be changed by a record whose home lies in another range, and so by another mark.
     fn check_snapshots(&self) -> Verdict {
         for (id, key, value) in self.read.iter().filter(|(_, key, _)| !key.ends_with(b"account")) {
-            let mut marks = self.marked.get(id).into_iter().flatten().filter(|(span, _)| span.contains(key));
-            let marked = marks.next().map(|(_, rows)| rows.get(&(Space::Data, key.clone())));
+            let mut marks = self.marked.get(id).into_iter().flatten().filter(|(span, ..)| span.contains(key));
+            let (mark, row) = (marks.next(), (Space::Data, key.clone()));
+            let is_unsure = match mark {
+                Some((.., unsure)) => unsure.contains(&row),
+                None => self.unmarked.iter().any(|it| it.contains(key)),
+            };
+            let marked = mark.map(|(_, rows, _)| rows.get(&row));
             ensure!(
-                marked == Some(Some(value)),
+                marked == Some(Some(value)) || is_unsure,
                 "snapshot {id} holds {value:?} in {key:?}, and its mark {marked:?}"
             );
         }
@@ -261,22 +326,28 @@ impl World<'_> {
     pub fn check_beat(&mut self, beat: Beat, records: &[Record], gaps: &[Gap]) -> Verdict {
         self.tally.add("feed: beats", 1);
         self.tally.add("feed: records", records.len() as u64);
+        // A write that was applied before the cut before began to be closed lies within that one.
+        let since = self.archive.checks.fixed_at.range(..beat).nth_back(1).map_or(0, |(_, at)| *at);
         for gap in gaps {
             self.trace(format_args!("feed: beat {beat} has {gap:?}"));
+            let is_lost = self.may_have_lost_records(&gap.span, since);
             let (what, has_cause) = match gap.reason {
                 GapReason::Overruled => {
-                    ("feed: seeds with a gap by operators", !self.log.map.charter().vouched_starts.is_empty())
+                    ("feed: seeds that may have gone back", self.may_have_gone_back(&gap.span, since))
                 }
-                GapReason::NotKept => ("feed: seeds with records lost", self.may_have_lost_records()),
-                GapReason::Differs => ("feed: seeds whose copies differ", self.may_have_lost_records()),
+                GapReason::NotKept => ("feed: seeds with records lost", is_lost),
+                GapReason::Differs => ("feed: seeds whose copies differ", is_lost),
             };
-            ensure!(has_cause, "nothing explains the feed's {gap:?}");
+            ensure!(has_cause, "nothing explains the feed's {gap:?} in beat {beat}");
             self.tally.add(what, (!std::mem::replace(&mut self.archive.checks.has_gap, true)).into());
+            if is_lost {
+                self.excuse(beat, &gap.span, since);
+            }
         }
         for record in records {
             self.trace(format_args!("feed: beat {beat} has {record:?}"));
             let checked = match record.changes.iter().all(|change| self.is_ruling(change)) {
-                true => record.changes.iter().try_for_each(|it| replay(it, &mut self.archive.checks.rows)),
+                true => record.changes.iter().try_for_each(|it| self.archive.checks.apply(beat, it)),
                 false => self.archive.checks.check_record(beat, record),
             };
             checked.map_err(|why| format!("the feed's beat {beat} has {record:?}, but {why}"))?;
@@ -284,20 +355,68 @@ impl World<'_> {
         Ok(())
     }
 
-    fn may_have_lost_records(&self) -> bool {
-        self.scenario.lying_node.is_some()
-            || ["wound", "alter", "fault: hours pass"].iter().any(|it| self.tally.has_any(it))
+    /// Notes what may be missing from this beat, whose records in `gap` were lost.
+    fn excuse(&mut self, beat: Beat, gap: &Span, since: Micros) {
+        let feed = &self.archive.checks;
+        let is_lost = |Attempt { command, sent, ended }: &&Attempt| {
+            let homes = match command {
+                Command::Purge { span } => vec![span.clone()],
+                Command::Snapshots(_) => vec![gap.clone()],
+                _ => command
+                    .ops()
+                    .iter()
+                    .flat_map(Op::keys)
+                    .map(|it| keys::span_of_group(keys::group(it)))
+                    .collect(),
+            };
+            *sent <= feed.fixed_at[&beat]
+                && ended.is_none_or(|it| it >= since)
+                && homes.iter().any(|it| {
+                    it.overlaps(gap) && self.may_have_lost_records(&it.intersection(gap), since.max(*sent))
+                })
+        };
+        let lost = Vec::from_iter(feed.attempts.iter().filter(is_lost).map(|it| it.command.clone()));
+        let written =
+            BTreeSet::from_iter(feed.attempts.iter().flat_map(|it| it.command.ops()).flat_map(rows_of));
+        let ruled = self.archive.rulings.iter().map(|(space, key, _)| (*space, key.clone()));
+        let mut unsure = Vec::from_iter(ruled.filter(|(space, key)| kv::span_in(*space, gap).contains(key)));
+        let feed = &mut self.archive.checks;
+        for command in lost {
+            if let Some(sent) = name(&command).and_then(|(name, _)| feed.sent.get_mut(&name)) {
+                if sent.recorded.is_some() {
+                    continue;
+                }
+                sent.may_be_lost = true;
+            }
+            match &command {
+                Command::Purge { span } => unsure.extend(
+                    written
+                        .iter()
+                        .filter(|(space, key)| *space == Space::Data && span.contains(key))
+                        .cloned(),
+                ),
+                // A mark's home is its range's first key, and the range may reach beyond the gap.
+                Command::Snapshots(_) => feed.unmarked.push(Span { end: None, ..gap.clone() }),
+                _ => unsure.extend(command.ops().iter().flat_map(rows_of)),
+            }
+        }
+        feed.unsure.extend(unsure.into_iter().map(|row| (row, beat)));
     }
 
-    /// Whether operators have signed this value for a disputed row.
+    /// Whether operators have signed this value for a disputed row. If that was locked, its record comes when it is freed,
+    /// with what its holders have made of that value.
     fn is_ruling(&self, change: &Change) -> bool {
-        let (space, key, value) = match change.clone() {
-            Change::Set { key, value } => (Space::Data, key, Some(value)),
-            Change::Delete { key } => (Space::Data, key, None),
-            Change::Once { group, id, kept } => (Space::Once, once::key(&group, &id), kept),
-            _ => return false,
-        };
-        self.archive.rulings.contains(&(space, key, value))
+        let Some((row, value)) = stated(change) else { return false };
+        let (rulings, feed, mut given) = (&self.archive.rulings, &self.archive.checks, Rows::new());
+        if rulings.contains(&(row.0, row.1.clone(), value.clone())) {
+            return true;
+        }
+        put(row.clone(), value, &mut given);
+        let is_ruled = rulings.iter().any(|(space, key, _)| (space, key) == (&row.0, &row.1));
+        is_ruled
+            && given.get(&row) == feed.rows.get(&row)
+            && !row.1.ends_with(b"register")
+            && !row.1.ends_with(b"counter")
     }
 
     /// The cluster has settled, and no client is waiting.
@@ -309,9 +428,6 @@ impl World<'_> {
         self.await_repair()?;
         let (feed, map) = (&self.archive.checks, &self.log.map);
         feed.check_order()?;
-        if feed.has_gap {
-            return Ok(());
-        }
         feed.check_snapshots()?;
         let mut stored = Rows::new();
         for shape in map.ranges().filter_map(|range| map.shape(range)) {
@@ -321,9 +437,12 @@ impl World<'_> {
                 rows.into_iter().for_each(|(key, value)| put((space, key), Some(value), &mut stored));
             }
         }
-        let differs = stored.keys().chain(feed.rows.keys()).find(|row| stored.get(row) != feed.rows.get(row));
+        let differs = stored
+            .keys()
+            .chain(feed.rows.keys())
+            .find(|row| stored.get(row) != feed.rows.get(row) && !feed.unsure.contains_key(row));
         ensure!(differs.is_none(), "the feed's replay and the nodes differ in {differs:?}");
-        self.tally.add("feed: seeds with no gap", 1);
+        self.tally.add("feed: seeds with no gap", (!feed.has_gap).into());
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! that a rule that is broken or left out cannot vouch for itself.
 
 mod feed;
+mod keepers;
 mod log;
 mod ranges;
 mod settled;
@@ -11,6 +12,7 @@ mod soundness;
 mod transfers;
 mod turns;
 
+pub use self::keepers::Keepers;
 pub use feed::Feed;
 pub use log::Log;
 pub use ranges::Ranges;
