@@ -65,7 +65,7 @@ with (
     assert payer(*payment) == [70]
 
     first = client("MGET", customer, "pay")
-    after = datetime.datetime.now(datetime.timezone.utc).isoformat(timespec="milliseconds")
+    after = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
     print(standby.run("standby", "promote", *options, "--after", after))
     c.run("feed", "verify", c.dir / "feed")
     print([it for _, it in Conn(feed_address(c), c.password)("XRANGE", "feed:pay", "-", "+") if b"op1" in it])

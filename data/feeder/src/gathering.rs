@@ -140,8 +140,11 @@ impl Gathering {
         }
         source.bytes += rows.bytes().len() as u64;
         let (reach, (after, is_first)) = (last.map_or(Reach::End, Reach::Through), &source.asked);
+        // The rows that it could not read would count as the node's word against them.
+        let is_legible =
+            rows.views::<Row<InPlace>>().map(|(_, it)| it.len()).sum::<usize>() == rows.bytes().len();
         match &mut source.stream {
-            _ if *is_first => {
+            _ if *is_first && is_legible => {
                 self.coverage.take_if(|_| {
                     source.stream.as_ref().is_none_or(|it| it.stretches.bytes() != stretches.bytes())
                 });
@@ -149,7 +152,7 @@ impl Gathering {
                     retract(&mut self.undecided, node);
                 }
             }
-            Some(stream) if stream.tenure == tenure => stream.reach = reach.clone(),
+            Some(stream) if stream.tenure == tenure && is_legible => stream.reach = reach.clone(),
             _ => {
                 (source.stream, self.coverage) = (None, None);
                 return retract(&mut self.undecided, node);

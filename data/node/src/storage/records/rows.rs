@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
 use countersign_types::feed::{Beat, Stamp};
-use countersign_types::wire::Packed;
 use countersign_types::wire::feed::{AskRows, Place, Row};
 use countersign_types::wire::write::InPlace;
+use countersign_types::wire::{MAX_PACKED_ITEMS, Packed};
 use countersign_types::{Bytes, Span, codec, keys};
 use serde::{Deserialize, Serialize};
 
@@ -253,9 +253,9 @@ impl Page {
     fn keep_lowest(&mut self, rows: &mut Vec<Placed>) -> usize {
         rows.sort_by_key(|(place, _)| *place);
         let mut bytes = 0;
-        let full_at = rows.iter().position(|(_, row)| {
+        let full_at = rows.iter().zip(1..).position(|((_, row), count)| {
             bytes += row.len();
-            bytes >= self.most_bytes
+            bytes >= self.most_bytes || count == MAX_PACKED_ITEMS
         });
         if let Some(at) = full_at {
             rows.truncate(at + 1);

@@ -301,3 +301,28 @@ fn a_ruling_on_a_locked_balance_does_not_undo_the_payment_that_holds_it() {
         assert_eq!((records.len(), records.last()), (2, Some(&format!("{ALICE}=70"))));
     }
 }
+
+#[test]
+fn a_beat_of_more_small_entries_than_a_message_may_list_is_whole() {
+    let (mut fed, count) = (Fed::new(3, 1), countersign_types::wire::MAX_PACKED_ITEMS + 1_024);
+    for lot in 0..count / 512 {
+        (0..512).for_each(|at| fed.submit(0, set(&format!("{lot}.{at}"), "")));
+        (0..512).for_each(|_| _ = fed.await_result(0).unwrap());
+    }
+    assert_eq!(fed.whole().len(), count);
+}
+
+#[test]
+fn a_page_that_cannot_be_read_to_its_end_denies_nothing() {
+    let mut fed = Fed::new(3, 1);
+    fed.write("k");
+    fed.twist = Box::new(|mut sent| {
+        if let Message::Feed(FeedMessage::Rows { rows, .. }) = &mut sent.message {
+            rows.bytes_mut().pop();
+        }
+        Some(sent)
+    });
+    fed.feed_for(20_000);
+    fed.twist = Box::new(Some);
+    assert_eq!(fed.whole(), ["k=k"]);
+}
