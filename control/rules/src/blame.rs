@@ -13,9 +13,9 @@
 
 use std::collections::BTreeSet;
 
-use countersign_types::{Height, ProcessId, RangeId, Signed, codec};
+use countersign_types::{Height, Millis, ProcessId, RangeId, RulesVersion, Signed, codec};
 
-use crate::bounds::MAX_REFUSALS_LISTED;
+use crate::bounds::{ENDED_HOLD_MS, MAX_REFUSALS_LISTED};
 use crate::coordinators::Coordinators;
 use crate::edit::{Edit, UndoLog};
 use crate::entries::batches;
@@ -28,6 +28,8 @@ use crate::{Applied, Batch, Command, Dismissal, Entry, Event, Map, Move, Refused
 /// approved commands make no difference, since its planner foresaw them.
 struct SinceHead {
     head: Height,
+    /// The time by which its planner judged holds.
+    planned_ms: Millis,
     same_layout: bool,
     same_map: bool,
     /// The ranges that the batch has been granted a move for.
@@ -56,6 +58,11 @@ impl SinceHead {
             Command::DeclareDead(_) => return self.same_layout && *refusal != NotActive,
             Command::DeleteRange(_) | Command::CreateRange { .. } | Command::Amend(_) => return true,
         };
+        // A hold that it passed over may have ended since.
+        let at_head = (self.planned_ms < map.time_ms()
+            && matches!(refusal, OutsideWindow | SharedRack | OverCap | OverPairCap | NeedlessSkip))
+        .then(|| Placement::check_move(map.shares(), request, self.planned_ms).err());
+        let Some(refusal) = at_head.as_ref().map_or(Some(refusal), Option::as_ref) else { return false };
         let same_range = map.ranges.slot(request.range).is_none_or(|range| range.changed_at <= self.head);
         let met_the_same = match refusal {
             NotActive | Leaning => false,
@@ -81,7 +88,7 @@ impl SinceHead {
             |node| map.is_dead(node) != history.has_flipped(node, self.head) || self.declared.contains(&node);
         let layout = self.layout.get_or_insert_with(|| Layout::new(&map.charter, was_dead));
         matches!(
-            Placement::check_move(Shares { layout, ranges: &map.ranges }, request, map.time_ms()),
+            Placement::check_move(Shares { layout, ranges: &map.ranges }, request, self.planned_ms),
             Err(WrongCopyCount
                 | NoMajority
                 | OtherCopyDown
@@ -99,7 +106,13 @@ pub(crate) fn judge(edit: &mut Edit<'_>, signed: &Signed<Batch>) {
     let (head, term, history) = (batch.head.height, edit.map.term(), &edit.map.state.history);
     let (same_layout, same_map) = (history.layout_changed_at <= head, history.changed_at <= head);
     let (moved, declared) = Default::default();
-    let mut since = SinceHead { head, same_layout, same_map, moved, declared, layout: None };
+    let (depth, now_ms) = ((edit.map.height() - head) as usize, edit.map.time_ms());
+    let planned_ms = match history.head(depth + 1) {
+        _ if depth == 0 || edit.map.charter.rules < RulesVersion::V6 => now_ms,
+        Some((_, head_ms)) => head_ms,
+        None => now_ms.saturating_sub(ENDED_HOLD_MS),
+    };
+    let mut since = SinceHead { head, planned_ms, same_layout, same_map, moved, declared, layout: None };
     let mut verdict = Verdict { coordinator, number: batch.number, ..Verdict::default() };
     let mut wasted_bytes = 0;
     edit.expect_orders(batch.commands.len());

@@ -64,8 +64,8 @@ pub const REST_FACTOR: u64 = 10;
 pub const MAX_SKIPS: usize = 2;
 /// R6: how many nodes a repair passes over for being skipped or at a cap, before it takes the cluster to be full.
 pub const MAX_PASSED_OVER: usize = 16;
-/// R6: a repair that passes over a held node is still allowed this long after the hold, since it may have been planned
-/// during it. A wrong date can move block time on by hours at once.
+/// R6: for this long after a hold, a repair that passes over its node may have been planned during it. A wrong date can
+/// move block time on by hours at once. Version 5 allows such a repair, and later ones only do not blame it.
 pub const ENDED_HOLD_MS: Millis = DAY_MS;
 /// R9: the share of nodes that may be dead without operators' leave, unless two racks hold more.
 pub const DEAD_PERCENT: usize = 15;

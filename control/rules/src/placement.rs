@@ -116,7 +116,8 @@ impl<'a> Placement<'a> {
         require(placement.has_room_in_site(to, remove), Refusal::SharedSite)?;
         let choices =
             placement.destinations(remove, cause, |nodes, refusal| require(nodes.contains(&to), refusal));
-        let held_at_ms = time_ms.saturating_sub(ENDED_HOLD_MS);
+        let held_at_ms =
+            time_ms.saturating_sub(if layout.rules < RulesVersion::V6 { ENDED_HOLD_MS } else { 0 });
         let is_held = |&node: &ProcessId| placement.may_pass_over(node, cause, held_at_ms);
         let choices = match choices {
             Err(_) if placement.window.iter().any(is_held) => {
