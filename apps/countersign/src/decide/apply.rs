@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use countersign_chain::Ledger;
 use countersign_credentials::read_toml;
 use countersign_rules::{Map, check_succession};
 use countersign_types::{Charter, Member, ProcessId, Role, RulesVersion, Standing};
@@ -22,12 +23,45 @@ use super::rotation::{self, with_key};
 use crate::output::word;
 use crate::setup::inventory::{Inventory, MemberEntry};
 
-pub fn steps(map: &Map, path: &Path) -> Result<Vec<Charter>> {
+pub fn steps(base: &Ledger, path: &Path) -> Result<Vec<Charter>> {
+    let (map, lineage) = (base.map(), base.lineage());
     ensure!(
         map.charter().rules >= RulesVersion::V5,
         "the rules in force cannot do that; sign `draft upgrade` first"
     );
-    plan(map, &read_toml(path)?).with_context(|| format!("cannot use {}", path.display()))
+    let cannot_use = || format!("cannot use {}", path.display());
+    let steps = plan(map, &read_toml(path)?).with_context(cannot_use)?;
+    let later = lineage.successions().map(|it| it.charter().clone());
+    let mut earlier = [lineage.first().clone()].into_iter().chain(later);
+    if let Some((what, command)) = earlier.find_map(|it| undone(&it, map.charter(), steps.last()?)) {
+        bail!(
+            "{}: it may be out of date, since it {what}; `countersign charter --fetch --inventory` prints today's. If \
+             that is meant, enact `draft {command}` first",
+            cannot_use()
+        );
+    }
+    Ok(steps)
+}
+
+/// A decision on rights that `next` would take back as an inventory of the `earlier` charter would, and its command.
+fn undone(earlier: &Charter, today: &Charter, next: &Charter) -> Option<(&'static str, &'static str)> {
+    let signers = |it: &Charter| (BTreeSet::from_iter(it.operators.clone()), it.operators_needed);
+    let [before, now, wanted] = [earlier, today, next].map(signers);
+    let returns = |holders: fn(&Charter) -> &BTreeSet<ProcessId>| {
+        !(holders(earlier) & holders(next)).is_subset(holders(today))
+    };
+    if !(&before.0 & &wanted.0).is_subset(&now.0) {
+        Some(("brings back an operator who was removed", "operators"))
+    } else if wanted == before && wanted != now {
+        Some(("puts the operators back as they once were", "operators"))
+    } else if returns(|it| &it.purgers) {
+        Some(("gives back a right to purge that was withdrawn", "purgers"))
+    } else if returns(|it| &it.feeders) {
+        Some(("gives back a right to the feed that was withdrawn", "feeders"))
+    } else {
+        let ends_feed = next.feeders.is_empty() && today.feeders.iter().any(|&id| next.role(id).is_some());
+        ends_feed.then_some(("turns the feed off", "feeders"))
+    }
 }
 
 /// The charter in force, and those that are to follow it.
@@ -198,6 +232,26 @@ mod tests {
             "~ operators needed 2",
         ];
         assert_eq!(steps.unwrap(), wanted);
+    }
+
+    #[test]
+    fn an_inventory_takes_back_no_decision_on_rights() {
+        let mut first = Charter::clone(cluster().map.charter());
+        (first.purgers, first.feeders) = ([ProcessId(1)].into(), [ProcessId(2), ProcessId(3)].into());
+        let decisions: [fn(&mut Charter); 5] = [
+            |it| _ = it.operators.pop(),
+            |it| it.operators.push(key("new").public()),
+            |it| it.operators_needed = 3,
+            |it| it.purgers.clear(),
+            |it| _ = it.feeders.pop_last(),
+        ];
+        for decide in decisions {
+            let mut today = first.clone();
+            decide(&mut today);
+            assert_eq!(undone(&first, &first, &today), None);
+            assert!(undone(&first, &today, &first).is_some() && undone(&first, &today, &today).is_none());
+        }
+        assert!(undone(&first, &first, &Charter { feeders: BTreeSet::new(), ..first.clone() }).is_some());
     }
 
     #[test]

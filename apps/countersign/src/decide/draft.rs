@@ -175,7 +175,7 @@ impl Change {
                     .filter_map(|(id, key)| Some((id, rotation::with_key(charter.member(id)?, key))));
                 amendments(rotation::steps(map, charter, &wanted.collect()))?
             }
-            Self::Apply { inventory } => amendments(apply::steps(map, inventory)?)?,
+            Self::Apply { inventory } => amendments(apply::steps(base, inventory)?)?,
             Self::Split { keys } => splits(map, keys)?,
             Self::Settle(_) | Self::Vouch | Self::Rebuild(_) | Self::Epoch(_) => Vec::new(),
             Self::Merge { key, through } => vec![merge(map, key, through.as_ref().unwrap_or(key))?],
