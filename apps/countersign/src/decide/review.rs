@@ -290,9 +290,14 @@ impl Review {
     }
 }
 
+/// Whether it is neither retired nor revoked.
+fn has_key(charter: &Charter, id: ProcessId) -> bool {
+    charter.role(id).is_some() && charter.member(id).is_some_and(|it| !it.key.is_void())
+}
+
 fn lost_quorum(was: &Charter, map: &Map) -> Option<Slip> {
     let (next, cut_off) = (map.charter(), cut_off(was, map.charter()));
-    let steady = was.with_role(Role::Approver).filter(|id| next.role(*id).is_some() && !cut_off.contains(id));
+    let steady = was.with_role(Role::Approver).filter(|id| has_key(next, *id) && !cut_off.contains(id));
     let reason = "no move is approved until three of the new charter's approvers run";
     (steady.count() < QUORUM).then(|| Slip::new("approvers", reason))
 }
@@ -304,7 +309,7 @@ fn lost_majorities(was: &Charter, map: &Map, drained: &[ProcessId]) -> Option<Sl
         retired.chain(cut_off(was, map.charter())).filter(|it| !drained.contains(it)).collect();
     let is_lost = |node| {
         !drained.contains(&node)
-            && (taken.contains(&node) || map.is_dead(node) || map.charter().role(node).is_none())
+            && (taken.contains(&node) || map.is_dead(node) || !has_key(map.charter(), node))
     };
     let stops = |range: &RangeId| {
         let voters = map.voters(*range);
@@ -326,4 +331,20 @@ fn try_amendment(dry_run: &mut DryRun<'_>, next: &Charter, drained: &[ProcessId]
 
 fn span_of(map: &Map, range: RangeId) -> SpanText {
     (&map.span(range).unwrap_or_default()).into()
+}
+
+#[test]
+fn a_revocation_counts_those_that_are_in_force_already() {
+    for role in [Role::Approver, Role::Node] {
+        let mut bed = countersign_testbed::Testbed::new(3, 3, 1);
+        let is_slip = [0, 1].map(|place| {
+            let (id, was) = (bed.with_role(role)[place], bed.map.charter().clone());
+            let member = was.member(id).unwrap();
+            bed.amend(|it| {
+                it.members[usize::from(id.0)] = super::rotation::with_key(member, member.key.voided())
+            });
+            lost_quorum(&was, &bed.map).or(lost_majorities(&was, &bed.map, &[])).is_some()
+        });
+        assert_eq!(is_slip, [false, true], "{role:?}");
+    }
 }
