@@ -27,6 +27,9 @@ pub struct Status<Keys = Span> {
     /// The age of the oldest heartbeat on which a copy is taken for healthy.
     pub heartbeats_age_ms: Option<Millis>,
     pub log_height: Height,
+    /// It holds every block after this one, and whether it has yet to fetch earlier ones.
+    pub log_after: Height,
+    pub fetches_log: bool,
     pub head: Head,
     /// The number of the charter in force.
     pub charter: u32,

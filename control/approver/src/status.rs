@@ -104,6 +104,13 @@ impl View<'_> {
             head: self.chain.head(),
             charter: charter.number,
             rules: charter.rules.0,
+            log_after: self
+                .chain
+                .checkpoints()
+                .first()
+                .map_or(self.chain.head(), |oldest| oldest.head)
+                .height,
+            fetches_log: self.chain.lacks_past(),
             coordinator: Some(charter.name(map.coordinator()).to_owned()),
             ranges: map.range_count() as u64,
             moves_open: map.orders().filter(|order| matches!(order.task, Task::Move { .. })).count() as u64,

@@ -23,11 +23,11 @@ use super::review::Review;
 use super::rotation::cut_off;
 use super::{rebuild, retirement, upgrade, waits};
 use crate::disputes::settle;
-use crate::inspect::{Access, Panel};
+use crate::inspect::{Access, Overview, Panel};
 use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
 use crate::setup::slips::{Allowed, Slip};
-use crate::upkeep::can_stop::await_safety;
+use crate::upkeep::can_stop::{await_safety, unfetched_log};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -111,11 +111,23 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 // The processes of the step before may not be back yet. They need its charter to start.
                 update_file(&access, &mut panel)?;
             }
-            let has_waited = await_turn(&mut panel, &mut ledger, next, follows_a_step, started + within)
-                .with_context(|| format!("step {number} of {steps} must wait"))?;
+            let begins_a_series = steps > 1
+                && done == 0
+                && !is_rebuild
+                && !allowed.has("outage")
+                && !cut_off(ledger.map().charter(), next).is_empty();
+            let has_waited = await_turn(
+                &mut panel,
+                &mut ledger,
+                next,
+                follows_a_step || begins_a_series,
+                started + within,
+            )
+            .with_context(|| format!("step {number} of {steps} must wait"))?;
             if !is_rebuild && matches!(decision, Entry::Amendment(_)) {
                 let slip = retirement::await_archive(&mut panel, ledger.map(), next, started + within)?;
                 allowed.check(slip.as_slice())?;
+                await_earlier_log(&mut panel, ledger.map(), next, started + within, &allowed)?;
             }
             if has_waited || done > first {
                 check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
@@ -225,18 +237,40 @@ fn await_others(
     allowed.check(&Vec::from_iter(reasons.into_iter().map(|reason| Slip::new("outage", reason))))
 }
 
+/// A retired approver gives no more blocks, so it stays until the new ones have all that it holds.
+fn await_earlier_log(
+    panel: &mut Panel,
+    map: &Map,
+    next: &Charter,
+    deadline: Instant,
+    allowed: &Allowed,
+) -> Result<()> {
+    let retired =
+        Vec::from_iter(map.charter().with_role(Role::Approver).filter(|&id| next.role(id).is_none()));
+    while !retired.is_empty()
+        && !allowed.has("history")
+        && let Some(reason) = unfetched_log(map, &Overview::ask(panel)?, &retired)
+    {
+        if Instant::now() > deadline {
+            return allowed.check(&[Slip::new("history", reason)]);
+        }
+        std::thread::sleep(WATCH_EVERY);
+    }
+    Ok(())
+}
+
 fn stopped_by(was: &Charter, next: &Charter) -> Vec<ProcessId> {
     let retired = was.serving().map(|(id, _)| id).filter(|&id| next.role(id).is_none());
     retired.chain(cut_off(was, next)).collect()
 }
 
-/// Waits until the nodes that `next` retires have been drained, and after an earlier step, until the cluster can spare
+/// Waits until the nodes that `next` retires have been drained, and in a series of steps, until the cluster can spare
 /// whoever it cuts off. Returns whether there was a drain to wait for.
 fn await_turn(
     panel: &mut Panel,
     ledger: &mut Ledger,
     next: &Charter,
-    follows_a_step: bool,
+    is_in_series: bool,
     deadline: Instant,
 ) -> Result<bool> {
     let (was, mut told_at) = (ledger.map().charter().clone(), None::<Instant>);
@@ -257,7 +291,7 @@ fn await_turn(
         std::thread::sleep(WATCH_EVERY);
         panel.catch_up(ledger)?;
     }
-    if follows_a_step {
+    if is_in_series {
         let stopping = stopped_by(&was, next);
         let mut reasons =
             await_safety(panel, ledger, &stopping, deadline.saturating_duration_since(Instant::now()))?;
@@ -266,7 +300,7 @@ fn await_turn(
         }
         ensure!(
             reasons.is_empty(),
-            "{}; start the processes of earlier steps, with their new keys if they have any, and submit it again",
+            "{}; start the processes that are down, with their new keys if they have any, and submit it again",
             reasons.join("; ")
         );
     }

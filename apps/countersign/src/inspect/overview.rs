@@ -50,11 +50,13 @@ impl Deref for Overview {
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct ApproverView {
     pub name: String,
     pub fresh: bool,
     pub log_height: Height,
+    pub log_after: Height,
+    pub fetches_log: bool,
     pub under_replicated: u64,
     /// Its reasons why work is blocked or held that no other approver gives.
     pub alone_says: Vec<String>,
@@ -133,7 +135,7 @@ impl Overview {
         };
         let (blocked, merges_held) = (lines(|status| &status.blocked), lines(|status| &status.merges_held));
         let view = |(&id, status): (&ProcessId, &Status)| {
-            let Status { fresh, log_height, under_replicated, .. } = *status;
+            let Status { fresh, log_height, log_after, fetches_log, under_replicated, .. } = *status;
             let mut alone_says =
                 Needed(1).common([first_lines(&status.blocked), first_lines(&status.merges_held)]);
             alone_says.retain(|it| !blocked.contains(it) && !merges_held.contains(it));
@@ -141,6 +143,8 @@ impl Overview {
                 name: charter.name(id).to_owned(),
                 fresh,
                 log_height,
+                log_after,
+                fetches_log,
                 under_replicated,
                 alone_says,
             }
@@ -175,6 +179,8 @@ impl Overview {
             log_height,
             head,
             charter: low(|status| status.charter.into())? as u32,
+            log_after: low(|status| status.log_after)?,
+            fetches_log: low(|status| status.fetches_log.into())? > 0,
             rules: low(|status| status.rules.into())? as u32,
             fresh: fresh >= 2,
             forked: needed.worst(&all, |status| status.forked)?.forked,

@@ -342,6 +342,8 @@ mod tests {
             name: "a".into(),
             fresh: true,
             log_height: 0,
+            log_after: 0,
+            fetches_log: false,
             under_replicated: 0,
             alone_says: Vec::new(),
         };

@@ -103,6 +103,7 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         let named = failing[..failing.len().min(RANGES_NAMED)].join(" ");
         reasons.push(format!("{} ranges would lack a majority, such as {named}", failing.len()));
     }
+    reasons.extend(unfetched_log(map, overview, stopping));
     let needs = [
         (Role::Approver, QUORUM, "fewer than three approvers would be left"),
         (Role::Coordinator, 1, "no coordinator would be left"),
@@ -125,6 +126,18 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         }
     }
     reasons
+}
+
+/// A new approver votes long before it has fetched the earlier log, and stands in for no other until it has.
+pub fn unfetched_log(map: &Map, overview: &Overview, stopping: &[ProcessId]) -> Option<String> {
+    let stops = |name: &str| map.charter().by_name(name).is_some_and(|id| stopping.contains(&id));
+    let leaving = overview.approvers.iter().filter(|it| stops(&it.name)).min_by_key(|it| it.log_after)?;
+    let mut staying = overview.approvers.iter().filter(|it| !stops(&it.name));
+    let behind = staying.find(|it| it.fetches_log && it.log_after > leaving.log_after)?;
+    Some(format!(
+        "{} has yet to fetch the earlier blocks of the command log that {} holds",
+        behind.name, leaving.name
+    ))
 }
 
 /// Whether it reaches most voters of each, as far as it has told the approvers.
@@ -193,4 +206,20 @@ fn a_process_counts_only_if_it_was_heard_after_the_command_began() {
             .any(|it| it.contains("no coordinator"))
     };
     assert_eq!([900, 1_100].map(has_coordinator), [true, false]);
+}
+
+#[test]
+fn an_approver_stands_in_for_another_only_with_the_earlier_log() {
+    use crate::inspect::ApproverView;
+
+    let map = &countersign_testbed::Testbed::new(3, 3, 1).map;
+    let waits = |own_after, log_after, fetches_log| {
+        let leaving = ApproverView { name: "a0".into(), log_after: own_after, ..ApproverView::default() };
+        let new = ApproverView { name: "a1".into(), log_after, fetches_log, ..ApproverView::default() };
+        let overview = Overview { merged: Default::default(), taken_at_ms: 0, approvers: vec![leaving, new] };
+        let reasons = objections(map, &overview, Duration::ZERO, &[map.charter().by_name("a0").unwrap()]);
+        reasons.iter().any(|it| it.contains("earlier blocks"))
+    };
+    // In the last two, the rest has been archived.
+    assert_eq!([waits(0, 90, true), waits(90, 90, true), waits(0, 90, false)], [true, false, false]);
 }

@@ -685,6 +685,11 @@ impl ChainClient {
         self.store.history.checkpoints()
     }
 
+    /// Whether it began at a checkpoint, and has not yet fetched all the blocks before that.
+    pub fn lacks_past(&self) -> bool {
+        self.store.history.missing_through().is_some()
+    }
+
     /// Sends a message to every approver but this process.
     pub fn tell_approvers(&self, message: impl Into<Message> + Clone, out: &mut Outbox) {
         self.store.approvers.iter().for_each(|&id| out.send(id, message.clone()));
