@@ -10,7 +10,7 @@ use countersign_types::charter::Endorsed;
 use countersign_types::order::Ending;
 use countersign_types::status::Status;
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Identity, ProcessId, SecretKey, Signable, codec};
+use countersign_types::{Charter, ClusterId, Identity, ProcessId, SecretKey, Signable, codec};
 
 use crate::coordinator::legal_moves;
 use crate::outcome::millis;
@@ -27,12 +27,21 @@ pub fn next_charter(charter: &Charter, edit: impl FnOnce(&mut Charter)) -> Chart
 
 impl Rig<'_> {
     pub fn endorse<T: Signable>(&self, value: T) -> Result<Endorsed<T>> {
-        let (cluster, charter) = (self.map().cluster(), self.charter());
+        self.endorse_for(self.map().cluster(), value)
+    }
+
+    /// The same for a split or a merge.
+    pub fn decision<T: Signable>(&self, value: T) -> Result<Endorsed<T>> {
+        self.endorse_for(self.charter().decision_scope(self.map().cluster()), value)
+    }
+
+    fn endorse_for<T: Signable>(&self, scope: ClusterId, value: T) -> Result<Endorsed<T>> {
+        let charter = self.charter();
         let keys = (1..=charter.operators_needed).map(|number| self.folder.key(&format!("operator{number}")));
-        let signatures = keys.map(|key| key.map(|key| (key.public(), key.sign(&cluster, &value))));
+        let signatures = keys.map(|key| key.map(|key| (key.public(), key.sign(&scope, &value))));
         let endorsed = Endorsed { signatures: signatures.collect::<Result<_>>()?, value };
         ensure!(
-            endorsed.is_endorsed(&cluster, charter),
+            endorsed.is_endorsed(&scope, charter),
             "the folder's operator keys are no longer the charter's"
         );
         Ok(endorsed)

@@ -15,6 +15,8 @@ use crate::{Bytes, Millis, ProcessId, RangeId, Signable};
 pub const MAX_DISPUTES: usize = 256;
 /// The most that a settlement's encoding may take.
 pub const MAX_SETTLEMENT_BYTES: usize = 16 << 20;
+/// What a node says of a settlement that is void.
+pub const WITHDRAWN: &str = "an amendment has withdrawn the settlement; draft it again";
 
 /// A row on which a range's copies differ, with nothing to show which is right.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

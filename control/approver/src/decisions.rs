@@ -9,7 +9,7 @@ use countersign_rules::{Entry, Refusal, check_succession};
 use countersign_types::block::{Epoch, Header, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Charter, Hash, Height, Millis, Now, ProcessId, PublicKey};
+use countersign_types::{Charter, ClusterId, Hash, Height, Millis, Now, ProcessId, PublicKey};
 
 use crate::intake;
 use crate::limits::REMEMBERED_DECISIONS;
@@ -88,7 +88,10 @@ impl Decisions {
         let (lineage, charter) = (chain.ledger().lineage(), map.charter());
         let are_signers_of = |charter: &Charter| signers(&entry).all(|key| charter.operators.contains(key));
         let mut recent = charter.number.saturating_sub(RECENT_CHARTERS)..charter.number;
+        let is_withdrawn =
+            || recent.clone().any(|it| was_endorsed(&entry, map.cluster(), &lineage.as_of(it)));
         let kind = match refusal.kind() {
+            Kind::Unendorsed if is_withdrawn() => Some(Kind::LateDecision),
             Kind::Unendorsed if are_signers_of(charter) => Some(Kind::Unendorsed),
             Kind::Unendorsed if recent.any(|it| are_signers_of(&lineage.as_of(it))) => {
                 Some(Kind::LateDecision)
@@ -115,6 +118,17 @@ impl Decisions {
 
 fn refused(kind: Kind, observer: ProcessId, refusal: &Refusal) -> Report {
     Report::observed(kind, observer, None, format!("submitted a decision that was refused: {refusal}"))
+}
+
+/// Whether it is a waiver, split or merge that had its signatures under this charter.
+fn was_endorsed(entry: &Entry, cluster: ClusterId, charter: &Charter) -> bool {
+    match entry {
+        Entry::Waiver(it) => it.decides(cluster, charter),
+        Entry::Split(it) => it.decides(cluster, charter),
+        Entry::Merge(it) => it.decides(cluster, charter),
+        Entry::Unpin(it) => it.decides(cluster, charter),
+        _ => false,
+    }
 }
 
 fn signers(entry: &Entry) -> impl Iterator<Item = &PublicKey> {

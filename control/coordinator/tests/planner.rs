@@ -130,7 +130,7 @@ fn disturb(log: &mut Testbed, kind: u8, pick: usize) -> Applied {
         7 if nodes.len() > 5 => log.amend(|charter| charter.limits.copies = 8 - charter.limits.copies),
         8 => {
             let (version, at) = (log.map.version(range).unwrap(), format!("k{:09}{pick}", range.0).into());
-            let split = Entry::Split(log.endorse(OperatorSplit { range, version, at }));
+            let split = Entry::Split(log.decision(log.map.charter(), OperatorSplit { range, version, at }));
             log.block(&[split]).unwrap_or_else(|_| log.draw())
         }
         9 => {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::Queue;
-use countersign_types::dispute::{Disclosure, Inquiry, Settlement, Shown};
+use countersign_types::dispute::{Disclosure, Inquiry, Settlement, Shown, WITHDRAWN};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Peer, RangeId};
@@ -78,6 +78,9 @@ fn settle(executor: &mut Executor, settlement: &Endorsed<Settlement>) -> Result<
     disputed::check(settlement, &executor.env)?;
     if !settlement.is_endorsed(&lineage.cluster(), lineage.newest()) {
         return Err("the settlement's signers are no longer enough; draft it again");
+    }
+    if executor.env.chain.charter().voids_drafts_on(settlement.value.charter) {
+        return Err(WITHDRAWN);
     }
     let copies = executor.replicas.all().map(|replica| &replica.state);
     let ranges: Vec<RangeId> =

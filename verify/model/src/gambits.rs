@@ -131,7 +131,9 @@ pub struct Hoard {
 /// them take in their neighbours.
 pub fn hoard(size: Size, nodes: usize, left: f64, veto: usize) -> Hoard {
     let (mut world, owned) = world(size, nodes);
-    world.log.log(&[Entry::Unpin(world.log.endorse(Unpin { ranges: world.map().ranges().collect() }))]);
+    world.log.log(&[Entry::Unpin(
+        world.log.decision(world.log.map.charter(), Unpin { ranges: world.map().ranges().collect() }),
+    )]);
     world.live(1);
     let majorities =
         |world: &World| world.map().ranges().filter(|&range| world.copies_owned(range) >= 2).count();

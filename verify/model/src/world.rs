@@ -189,7 +189,9 @@ impl World {
         let picked: BTreeSet<usize> = (0..self.size.ranges / one_in).map(&mut pick).collect();
         let lowers: BTreeMap<RangeId, RangeId> =
             picked.iter().map(|&at| (ranges[at], ranges[at - 1])).collect();
-        let unpin = Entry::Unpin(self.log.endorse(Unpin { ranges: lowers.keys().copied().collect() }));
+        let unpin = Entry::Unpin(
+            self.log.decision(self.log.map.charter(), Unpin { ranges: lowers.keys().copied().collect() }),
+        );
         self.log.log(&[unpin]);
         let small: BTreeSet<RangeId> = lowers.iter().flat_map(|(&upper, &lower)| [lower, upper]).collect();
         let lies = self.attacker().is_some_and(Attacker::lies_inside_ranges);

@@ -10,7 +10,7 @@ use countersign_types::order::Shape;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{
-    Bytes, Charter, Message, ProcessId, RangeId, Role, SecretKey, Signable, Standing, codec,
+    Bytes, Charter, ClusterId, Message, ProcessId, RangeId, Role, SecretKey, Signable, Standing, codec,
 };
 use rand::RngExt;
 
@@ -177,13 +177,13 @@ impl World<'_> {
         let range = self.log.map.route(Route::At(&at));
         let split = OperatorSplit { range, version: self.log.map.version(range).unwrap_or_default(), at };
         self.note("operator: split", format_args!("{split:?}"));
-        self.operator.pending = Some((codec::encode(&Entry::Split(self.endorse(split))).into(), None));
+        self.operator.pending = Some((codec::encode(&Entry::Split(self.decision(split))).into(), None));
     }
 
     pub fn allow_merges(&mut self) {
         let unpin = Unpin { ranges: self.log.map.ranges().collect() };
         self.note("operator: merges", format_args!("{unpin:?}"));
-        self.operator.pending = Some((codec::encode(&Entry::Unpin(self.endorse(unpin))).into(), None));
+        self.operator.pending = Some((codec::encode(&Entry::Unpin(self.decision(unpin))).into(), None));
     }
 
     pub fn next_charter(&self) -> Charter {
@@ -246,9 +246,17 @@ impl World<'_> {
     }
 
     pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
+        self.endorse_for(self.log.map.cluster(), value)
+    }
+
+    fn decision<T: Signable>(&self, value: T) -> Endorsed<T> {
+        self.endorse_for(self.log.map.charter().decision_scope(self.log.map.cluster()), value)
+    }
+
+    fn endorse_for<T: Signable>(&self, scope: ClusterId, value: T) -> Endorsed<T> {
         let is_in_force = |key: &&SecretKey| self.log.map.charter().operators.contains(&key.public());
         let key = self.operator.later_keys.iter().find(is_in_force).unwrap_or(&self.scenario.operator_key);
-        Endorsed { signatures: vec![(key.public(), key.sign(&self.log.map.cluster(), &value))], value }
+        Endorsed { signatures: vec![(key.public(), key.sign(&scope, &value))], value }
     }
 }
 

@@ -146,6 +146,11 @@ impl Testbed {
         endorse_for(self.map.cluster(), value)
     }
 
+    /// Signs a waiver, split or merge that is drafted on this charter.
+    pub fn decision<T: Signable>(&self, charter: &Charter, value: T) -> Endorsed<T> {
+        endorse_for(charter.decision_scope(self.map.cluster()), value)
+    }
+
     /// One that can be logged while this charter is in force.
     pub fn rebuild(&self, charter: &Charter, ranges: Vec<(RangeId, ProcessId)>) -> Entry {
         Entry::Rebuild(endorse_for(Rebuild::scope(self.map.cluster(), charter), Rebuild { ranges }))

@@ -106,7 +106,7 @@ pub enum Amendment {
         #[arg(long, value_name = "NAME")]
         purger: Vec<String>,
     },
-    /// Change nothing. That ends a drift warning, and voids every amendment that has been drafted but not submitted
+    /// Change nothing. That ends a drift warning, and voids every proposal that has been drafted but not submitted
     Acknowledge,
 }
 

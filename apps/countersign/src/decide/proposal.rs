@@ -209,7 +209,8 @@ impl Proposal {
                     amendment.signatures = change.signatures;
                 }
                 Entry::Rebuild(rebuild) => visit(&Rebuild::scope(self.cluster, was), rebuild),
-                _ => visit(&self.cluster, endorsement(decision)?),
+                Entry::Amendment(_) | Entry::Epoch(_) => visit(&self.cluster, endorsement(decision)?),
+                _ => visit(&was.decision_scope(self.cluster), endorsement(decision)?),
             }
             was = charter_in(decision).unwrap_or(was);
         }

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::Space;
-use countersign_types::dispute::{Dispute, Inquiry, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement};
+use countersign_types::dispute::{
+    Dispute, Inquiry, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement, WITHDRAWN,
+};
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::{Bytes, Charter, ProcessId, RangeId, codec};
 use serde_json::json;
@@ -158,6 +160,7 @@ pub fn submit(
         ensure!(Instant::now() < deadline, "some copies have yet to take it: {why}");
         let answers =
             nodes.ask(holders.into_iter().map(|node| (node, Inquiry::Settle(settlement.clone()))).collect());
+        ensure!(!answers.values().all(|it| it.as_ref().is_err_and(|why| why.contains(WITHDRAWN))), WITHDRAWN);
         refusal = answers.into_values().find_map(Result::err);
         std::thread::sleep(SEND_EVERY);
     };

@@ -25,9 +25,9 @@ pub fn forced_merge(rig: &mut Rig) -> Result<()> {
     let ranges = vec![upper];
     let decision = match rig.charter().rules >= RulesVersion::V3 {
         true => Entry::Merge(
-            rig.endorse(OperatorMerge { ranges, until_ms: rig.map().time_ms() + DRAW_INTERVAL_MS })?,
+            rig.decision(OperatorMerge { ranges, until_ms: rig.map().time_ms() + DRAW_INTERVAL_MS })?,
         ),
-        false => Entry::Unpin(rig.endorse(Unpin { ranges })?),
+        false => Entry::Unpin(rig.decision(Unpin { ranges })?),
     };
     rig.decide(&decision, |map| !map.is_pinned(upper))?;
     rig.until("the ranges are to merge", |rig| Ok(rig.map().joining(upper)))?;
@@ -56,7 +56,7 @@ fn make_neighbours(rig: &mut Rig) -> Result<(RangeId, RangeId, String)> {
         let (at, range) = (Bytes::from(key.clone()), rig.map().route(Route::At(key.as_bytes())));
         let split =
             OperatorSplit { range, version: rig.map().version(range).unwrap_or_default(), at: at.clone() };
-        rig.decide(&Entry::Split(rig.endorse(split)?), |map| {
+        rig.decide(&Entry::Split(rig.decision(split)?), |map| {
             map.order(range).is_some() || map.route(Route::At(&at)) != range
         })?;
         let upper = rig.until("the new range has a window", |rig| {

@@ -130,6 +130,45 @@ impl Charter {
             false => self.recent.clone(),
         }
     }
+
+    /// Whether what was drafted on the charter with this number is void, as a change would be.
+    pub fn voids_drafts_on(&self, number: u32) -> bool {
+        self.number.saturating_sub(number) as usize >= self.recent.len().max(1)
+    }
+
+    /// What operators sign a waiver, a split or a merge for, in the cluster's place. Since version 6 of the rules that names
+    /// its base, so that it becomes void as a change does.
+    pub fn decision_scope(&self, cluster: ClusterId) -> ClusterId {
+        self.decision_scopes(cluster)[0]
+    }
+
+    /// Those that still count, newest first. The cluster's id stands for the first charter.
+    fn decision_scopes(&self, cluster: ClusterId) -> Vec<ClusterId> {
+        if self.rules < RulesVersion::V6 {
+            return vec![cluster];
+        }
+        let scope = |(base, number): (&Recent, u32)| match number {
+            0 => cluster,
+            _ => Hash::of("decision-scope", &(cluster, base.mark)),
+        };
+        self.bases().iter().rev().zip((0..=self.number).rev()).map(scope).collect()
+    }
+}
+
+impl<T: Signable> Endorsed<T> {
+    /// The [scope](Charter::decision_scope) that its first signature is for, if that still counts under this charter.
+    pub fn decision_scope(&self, cluster: ClusterId, charter: &Charter) -> Option<ClusterId> {
+        let (signer, signature) = self.signatures.first()?;
+        charter
+            .decision_scopes(cluster)
+            .into_iter()
+            .find(|scope| signer.verifies(scope, &self.value, signature))
+    }
+
+    /// Whether this waiver, split or merge has its signatures, and has not become void.
+    pub fn decides(&self, cluster: ClusterId, charter: &Charter) -> bool {
+        self.decision_scope(cluster, charter).is_some_and(|scope| self.is_endorsed(&scope, charter))
+    }
 }
 
 impl Change {

@@ -23,7 +23,7 @@ pub fn admit<T: Signable>(
     decision: &Endorsed<T>,
     check: impl Fn(&Map, &T) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
-    require_endorsed(decision.is_endorsed(&map.state.cluster, &map.charter))?;
+    require_endorsed(decision.decides(map.state.cluster, &map.charter))?;
     check(map, &decision.value)
 }
 

@@ -15,7 +15,9 @@ fn begin_epoch(log: &mut Testbed) {
 
 fn split(log: &mut Testbed, range: RangeId, at: &'static str) -> RangeId {
     let (child, version) = (log.map.next_range_id(), log.map.version(range).unwrap());
-    log.log(&[Entry::Split(log.endorse(OperatorSplit { range, version, at: at.into() }))]);
+    log.log(&[Entry::Split(
+        log.decision(log.map.charter(), OperatorSplit { range, version, at: at.into() }),
+    )]);
     log.finish_orders();
     child
 }
@@ -189,7 +191,9 @@ fn a_range_whose_id_the_other_side_of_a_fork_gave_out_is_adopted_once_its_namesa
     begin_epoch(&mut log);
     log.draw();
     settle(&mut log);
-    log.log(&[Entry::Merge(log.endorse(OperatorMerge { ranges: vec![id], until_ms: u64::MAX }))]);
+    log.log(&[Entry::Merge(
+        log.decision(log.map.charter(), OperatorMerge { ranges: vec![id], until_ms: u64::MAX }),
+    )]);
     log.offer_to_merge(&[RANGE, id], &[id]);
     settle(&mut log);
     log.finish_orders();

@@ -19,7 +19,7 @@ fn planned(log: &Testbed, moves: impl IntoIterator<Item = Move>) -> [Entry; 1] {
 
 fn split(log: &mut Testbed, range: RangeId) {
     let at = format!("k{:09}x", range.0).into();
-    log.log(&[Entry::Split(log.endorse(OperatorSplit { range, version: 0, at }))]);
+    log.log(&[Entry::Split(log.decision(log.map.charter(), OperatorSplit { range, version: 0, at }))]);
 }
 
 fn funnel(log: &Testbed, range: RangeId) -> Move {
@@ -113,4 +113,22 @@ fn a_visit_finds_each_recent_map_as_it_was_and_leaves_no_trace() {
     log.undo_log = Some(past);
     log.wait(HEAD_LIFETIME_MS);
     assert_eq!(log.undo_log.unwrap().distance(&log.map, recent), None);
+}
+
+#[test]
+fn a_repair_passes_over_no_node_whose_hold_has_ended_and_is_blamed_unless_it_was_planned_before() {
+    let mut log = Testbed::new(9, 3, 64);
+    log.undo_log = Some(UndoLog::default());
+    log.kill(&[voters(&log, RANGE)[0]]);
+    let (usual, until_ms) = (due_move(&log, RANGE), log.time_ms + 1_000);
+    log.amend(|charter| charter.members[usize::from(usual.add[0].0)].maintenance_until_ms = until_ms);
+    let stand_in = log.map.due(RANGE).unwrap().unwrap().stand_ins[0];
+    let request = Move { add: vec![stand_in].into(), ..usual };
+    let in_time = planned(&log, [request.clone()]);
+    log.wait(2_000);
+    for (batch, is_guilty) in [(in_time, false), (planned(&log, [request]), true)] {
+        let applied = log.clone().block(&batch).unwrap();
+        assert_eq!(applied.verdicts[0].approved, 0);
+        assert_eq!(only_refusal(&applied).1, is_guilty);
+    }
 }

@@ -78,7 +78,7 @@ fn past_two_racks_operators_must_sign() {
     assert_eq!(conviction(&log, death(&log, NODE)), TooManyDeaths);
     assert!(Backlog::default().blocked(&log.map)[0].contains("n0; too many nodes are dead"));
 
-    let waiver = log.endorse(Waiver { nodes: log.incarnations(&[NODE, nodes[9]]) });
+    let waiver = log.decision(log.map.charter(), Waiver { nodes: log.incarnations(&[NODE, nodes[9]]) });
     log.block(&[Entry::Waiver(waiver.clone())]).unwrap();
     assert_eq!(conviction(&log, death(&log, nodes[9])), NoEvidence, "a waiver is not evidence");
     assert_eq!(log.propose(vec![death(&log, NODE)]).events, [Event::Died(NODE)]);

@@ -22,7 +22,11 @@ fn busy() -> Testbed {
         .find(|&range| range != RANGE && log.map.due(range).is_none() && log.map.order(range).is_none())
         .unwrap();
     let at = format!("k{:09}x", range.0).into();
-    log.block(&[half, Entry::Split(log.endorse(OperatorSplit { range, version: 0, at }))]).unwrap();
+    log.block(&[
+        half,
+        Entry::Split(log.decision(log.map.charter(), OperatorSplit { range, version: 0, at })),
+    ])
+    .unwrap();
     log
 }
 
@@ -132,7 +136,8 @@ fn the_digest_keeps_up_as_the_tree_grows_and_shrinks() {
     for i in 0..70 {
         let range = RangeId(i);
         let split = OperatorSplit { range, version: i, at: format!("x{i:02}").into() };
-        let (entry, block, before) = (Entry::Split(log.endorse(split)), log.next_block(), log.map.digest());
+        let (entry, block, before) =
+            (Entry::Split(log.decision(log.map.charter(), split)), log.next_block(), log.map.digest());
         let mut stage = log.map.begin_block(block).unwrap();
         stage.push(&entry).unwrap();
         stage.finish();

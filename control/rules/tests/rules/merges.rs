@@ -53,7 +53,7 @@ fn opinion(log: &Testbed, range: RangeId, voter: usize, is_small: bool) -> Entry
 }
 
 fn unpin(log: &Testbed, range: RangeId) -> Entry {
-    Entry::Unpin(log.endorse(Unpin { ranges: vec![range] }))
+    Entry::Unpin(log.decision(log.map.charter(), Unpin { ranges: vec![range] }))
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn a_voter_changes_its_mind_only_once_in_a_rest_time() {
 fn a_boundary_from_the_genesis_stays_until_operators_let_it_go() {
     let (mut log, upper) = (cluster(), RangeId(1));
     assert!(!pairs(&mut log, RANGE, upper));
-    let mut short = log.endorse(Unpin { ranges: vec![upper] });
+    let mut short = log.decision(log.map.charter(), Unpin { ranges: vec![upper] });
     short.signatures.pop();
     assert_eq!(rejection(&mut log, Entry::Unpin(short)), Unendorsed);
 
@@ -206,8 +206,9 @@ fn order_a_merge_without_a_draw(mut log: Testbed) {
     assert!(!pairs(&mut log, below, keys));
     assert_eq!(log.map.merges_hindered().collect::<Vec<_>>(), [(keys, Hindrance::NoDraw)]);
 
-    let order =
-        Entry::Merge(log.endorse(OperatorMerge { ranges: vec![keys], until_ms: log.time_ms + 60_000 }));
+    let order = Entry::Merge(
+        log.decision(log.map.charter(), OperatorMerge { ranges: vec![keys], until_ms: log.time_ms + 60_000 }),
+    );
     log.block(std::slice::from_ref(&order)).unwrap();
     assert_eq!((rejection(&mut log, order.clone()), log.map.merges_hindered().count()), (NothingNew, 0));
     let mut lapsed = log.clone();
@@ -230,7 +231,8 @@ fn operators_can_order_a_merge_that_a_cap_holds_up() {
             break (lower, upper);
         }
     };
-    let order = log.endorse(OperatorMerge { ranges: vec![upper], until_ms: log.time_ms + 60_000 });
+    let order = log
+        .decision(log.map.charter(), OperatorMerge { ranges: vec![upper], until_ms: log.time_ms + 60_000 });
     log.block(&[Entry::Merge(order)]).unwrap();
     merge(&mut log, lower, upper);
 }

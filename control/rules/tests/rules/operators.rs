@@ -201,3 +201,30 @@ fn a_rebuild_that_an_epoch_has_discarded_cannot_be_logged_again() {
     assert_eq!(rejection(&mut log, discarded), RebuildOfOtherCharter);
     log.block(&[rebuild(&log, &[(RANGE, *survivor)])]).unwrap();
 }
+
+#[test]
+fn a_decision_outlasts_unrelated_changes_but_not_an_amendment_that_is_signed_whole() {
+    use countersign_rules::{OperatorMerge, OperatorSplit, Unpin, Waiver};
+
+    let change = |log: &mut Testbed| {
+        let change = log.change(|it| it.limits.once_ms += 1);
+        log.log(&[Entry::Amendment(countersign_testbed::applied(&change, log.map.charter()))]);
+    };
+    let mut log = cluster();
+    for _ in 0..2 {
+        let (on, ranges) = (log.map.charter(), vec![RangeId(1)]);
+        let decisions = [
+            Entry::Waiver(log.decision(on, Waiver { nodes: log.incarnations(&[ProcessId(0)]) })),
+            Entry::Split(log.decision(on, OperatorSplit { range: RANGE, version: 0, at: "a".into() })),
+            Entry::Unpin(log.decision(on, Unpin { ranges: ranges.clone() })),
+            Entry::Merge(log.decision(on, OperatorMerge { ranges, until_ms: log.time_ms + 60_000 })),
+        ];
+        let taken = |log: &Testbed| decisions.each_ref().map(|it| log.map.admit(log.time_ms, it).is_ok());
+        change(&mut log);
+        assert_eq!(taken(&log), [true; 4]);
+        log.amend(|_| ());
+        assert_eq!(taken(&log), [false; 4]);
+        change(&mut log);
+        assert_eq!(taken(&log), [false; 4]);
+    }
+}

@@ -30,7 +30,7 @@ fn spreads(log: &Testbed) -> Vec<Vec<usize>> {
 }
 
 fn kill_with_leave(log: &mut Testbed, nodes: &[ProcessId]) {
-    log.log(&[Entry::Waiver(log.endorse(Waiver { nodes: log.incarnations(nodes) }))]);
+    log.log(&[Entry::Waiver(log.decision(log.map.charter(), Waiver { nodes: log.incarnations(nodes) }))]);
     log.kill(nodes);
     assert!(nodes.iter().all(|&node| log.map.is_dead(node)));
 }

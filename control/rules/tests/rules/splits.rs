@@ -22,11 +22,10 @@ fn split(log: &mut Testbed, at: &str) -> RangeId {
 
 fn operator_split(log: &Testbed, at: &'static str) -> Entry {
     let range = log.map.route(Route::At(at.as_bytes()));
-    Entry::Split(log.endorse(OperatorSplit {
-        range,
-        version: log.map.version(range).unwrap(),
-        at: at.into(),
-    }))
+    Entry::Split(log.decision(
+        log.map.charter(),
+        OperatorSplit { range, version: log.map.version(range).unwrap(), at: at.into() },
+    ))
 }
 
 #[test]
@@ -134,7 +133,9 @@ fn a_boundary_lies_inside_the_range_and_outside_any_tag() {
         let entry = operator_split(&log, at);
         assert_eq!(rejection(&mut log, entry), BadBoundary);
     }
-    let elsewhere = Entry::Split(log.endorse(OperatorSplit { range: RANGE, version: 0, at: "z".into() }));
+    let elsewhere = Entry::Split(
+        log.decision(log.map.charter(), OperatorSplit { range: RANGE, version: 0, at: "z".into() }),
+    );
     assert_eq!(rejection(&mut log, elsewhere), BadBoundary);
     assert_eq!(split(&mut log, "{tag}"), RangeId(240));
 }

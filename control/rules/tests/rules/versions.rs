@@ -44,7 +44,7 @@ fn history(mut log: Testbed) -> Hash {
             12 => {
                 let at = format!("k{:09}{turn}", range.0).into();
                 vec![match dice[4] % 2 {
-                    0 => Entry::Split(log.endorse(OperatorSplit { range, version, at })),
+                    0 => Entry::Split(log.decision(log.map.charter(), OperatorSplit { range, version, at })),
                     _ => log.statements(seats[0].node, vec![Statement::WantSplit { range, version, at }]),
                 }]
             }

@@ -638,7 +638,9 @@ impl Cluster {
     /// Lets every range merge, and runs until the first is ordered to absorb the next.
     #[track_caller]
     pub fn order_merge(&mut self) {
-        self.decide(&Entry::Unpin(self.keys.endorse(Unpin { ranges: self.map().ranges().collect() })));
+        self.decide(&Entry::Unpin(
+            self.keys.decision(self.map().charter(), Unpin { ranges: self.map().ranges().collect() }),
+        ));
         self.run_until("a merge was ordered", |cluster| cluster.map().order(FIRST).is_some());
     }
 
@@ -647,7 +649,7 @@ impl Cluster {
     pub fn split(&mut self, at: &str) -> RangeId {
         let (range, child) = (self.map().route(Route::At(at.as_bytes())), self.map().next_range_id());
         let split = OperatorSplit { range, version: self.map().version(range).unwrap(), at: bytes(at) };
-        self.decide(&Entry::Split(self.keys.endorse(split)));
+        self.decide(&Entry::Split(self.keys.decision(self.map().charter(), split)));
         self.run_until("the range split", |it| it.running.keys().any(|&node| it.copy(node, child).is_some()));
         child
     }

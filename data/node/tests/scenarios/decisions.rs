@@ -42,7 +42,7 @@ impl Cluster {
     pub fn order_split(&mut self, at: &str) {
         let range = self.map().route(Route::At(at.as_bytes()));
         let split = OperatorSplit { range, version: self.map().version(range).unwrap(), at: bytes(at) };
-        self.decide(&Entry::Split(self.keys.endorse(split)));
+        self.decide(&Entry::Split(self.keys.decision(self.map().charter(), split)));
     }
 }
 
@@ -130,7 +130,9 @@ impl Run {
             }
             5..7 => {
                 let ranges = self.cluster.map().ranges().collect();
-                self.cluster.decide(&Entry::Unpin(self.cluster.keys.endorse(Unpin { ranges })));
+                self.cluster.decide(&Entry::Unpin(
+                    self.cluster.keys.decision(self.cluster.map().charter(), Unpin { ranges }),
+                ));
                 "merge"
             }
             7..10 => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_router::Failure;
-use countersign_types::command::Op;
+use countersign_types::command::{Command, Op};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Dispute, Inquiry, Settlement};
 use countersign_types::report::Kind;
@@ -387,4 +387,18 @@ fn two_holders_that_differ_keep_a_leader_while_the_third_voter_needs_an_image() 
     settle(&mut cluster, settlement);
     cluster.settle();
     cluster.assert_holds("k");
+}
+
+#[test]
+fn a_withdrawn_settlement_deletes_nothing() {
+    let mut cluster = Cluster::new(3, 1);
+    let dispute = dispute(&mut cluster, Space::Data, b"k");
+    let withdrawn = ruling(&cluster, &dispute, None);
+    cluster.amend(|_| ());
+    cluster.run(100);
+    settle(&mut cluster, withdrawn);
+    assert_refused(&mut cluster, "k");
+    let settlement = ruling(&cluster, &dispute, Some("k"));
+    settle(&mut cluster, settlement);
+    assert_eq!(cluster.ask(0, Command::One(Op::Get { key: bytes("k") })), found("k"));
 }

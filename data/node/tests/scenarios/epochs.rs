@@ -96,7 +96,9 @@ fn shapes(map: &Map) -> Vec<Shape> {
 }
 
 fn merge_all(cluster: &mut Cluster) {
-    cluster.decide(&Entry::Unpin(cluster.keys.endorse(Unpin { ranges: cluster.map().ranges().collect() })));
+    cluster.decide(&Entry::Unpin(
+        cluster.keys.decision(cluster.map().charter(), Unpin { ranges: cluster.map().ranges().collect() }),
+    ));
 }
 
 #[test]

@@ -108,7 +108,9 @@ fn a_liar_cannot_use_up_the_terms_of_a_range_that_is_yet_to_be_split_off() {
     cluster.write("z");
     let (child, version) = (cluster.map().next_range_id(), cluster.map().version(FIRST).unwrap());
     cluster.lose(|sent| matches!(sent.message, Message::Replica(_)));
-    let split = cluster.keys.endorse(OperatorSplit { range: FIRST, version, at: bytes("m") });
+    let split = cluster
+        .keys
+        .decision(cluster.map().charter(), OperatorSplit { range: FIRST, version, at: bytes("m") });
     cluster.decide(&countersign_rules::Entry::Split(split));
     for honest in [leader, follower] {
         cluster.run_until("it knew", |it| it.node(honest).unwrap().chain().map().order(FIRST).is_some());

@@ -344,7 +344,9 @@ fn merge_after_dropping_a_write(splits: usize) -> (Cluster, ProcessId, RangeId) 
     cluster.heal();
     cluster.start_on_operators_word(forgetful);
     cluster.run_until("it was replaced", |it| it.map().ranges_on(dark).is_empty());
-    cluster.decide(&Entry::Unpin(cluster.keys.endorse(Unpin { ranges: vec![FIRST, upper] })));
+    cluster.decide(&Entry::Unpin(
+        cluster.keys.decision(cluster.map().charter(), Unpin { ranges: vec![FIRST, upper] }),
+    ));
     cluster.run_until("the ranges merged", |it| it.map().is_merged(upper));
     if splits > 0 {
         cluster.order_merge();

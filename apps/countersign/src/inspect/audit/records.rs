@@ -253,6 +253,14 @@ fn operators<T: Signable>(decision: &Endorsed<T>, cluster: &ClusterId, charter: 
     signers.map(|key| operator_name(key, charter)).collect()
 }
 
+/// The same for a waiver, split or merge. An amendment may come before it in the same block.
+fn deciders<T: Signable>(decision: &Endorsed<T>, lineage: &Lineage, number: u32) -> Vec<String> {
+    let mut charters = [number, number.saturating_add(1)].into_iter().map(|number| lineage.as_of(number));
+    let signers =
+        |of: Charter| Some(operators(decision, &decision.decision_scope(lineage.cluster(), &of)?, &of));
+    charters.find_map(signers).unwrap_or_default()
+}
+
 pub fn operator_name(key: &PublicKey, charter: &Charter) -> String {
     format!("{OPERATOR}{}", charter.operator_names.get(key).cloned().unwrap_or_else(|| format!("{key:?}")))
 }
@@ -318,7 +326,7 @@ impl Names<'_> {
             }
             Entry::Waiver(it) => {
                 let deed = self.deed("waive", [], it.value.nodes.iter().map(|life| life.node), "");
-                (deed, operators(it, &cluster, &lineage.as_of(number)))
+                (deed, deciders(it, lineage, number))
             }
             Entry::Rebuild(it) => {
                 let (ranges, survivors): (Vec<_>, Vec<_>) = it.value.ranges.iter().copied().unzip();
@@ -334,16 +342,16 @@ impl Names<'_> {
                     [],
                     format!("at \"{}\"", it.value.at.escape_ascii()),
                 );
-                (deed, operators(it, &cluster, &lineage.as_of(number)))
+                (deed, deciders(it, lineage, number))
             }
             Entry::Unpin(it) => {
                 let deed = self.deed("allow-merge", it.value.ranges.iter().copied(), [], "");
-                (deed, operators(it, &cluster, &lineage.as_of(number)))
+                (deed, deciders(it, lineage, number))
             }
             Entry::Merge(it) => {
                 let detail = format!("ordered until {}", date(it.value.until_ms));
                 let deed = self.deed("allow-merge", it.value.ranges.iter().copied(), [], detail);
-                (deed, operators(it, &cluster, &lineage.as_of(number)))
+                (deed, deciders(it, lineage, number))
             }
             Entry::Batch(_)
             | Entry::Statements(_)

@@ -42,13 +42,14 @@ impl Run {
             0 | 1 => {
                 let split =
                     OperatorSplit { range, version: cluster.map().version(range).unwrap(), at: bytes(key) };
-                cluster.decide(&Entry::Split(cluster.keys.endorse(split)));
+                cluster.decide(&Entry::Split(cluster.keys.decision(cluster.map().charter(), split)));
             }
             2 => {
                 let ranges = cluster.map().ranges().filter(|&it| cluster.map().is_pinned(it));
                 let mut ranges: Vec<_> = ranges.collect();
                 ranges.sort_unstable();
-                cluster.decide(&Entry::Unpin(cluster.keys.endorse(Unpin { ranges })));
+                cluster
+                    .decide(&Entry::Unpin(cluster.keys.decision(cluster.map().charter(), Unpin { ranges })));
             }
             3 => cluster.drain(cluster.map().voters(range).choose(random).unwrap().node),
             _ => cluster.lost_receipts = Some(range),
@@ -95,7 +96,7 @@ impl Run {
         let cluster = &mut self.cluster;
         lost.iter().for_each(|&node| cluster.crash(node));
         let nodes = lost.iter().map(|&node| cluster.map().incarnation(node)).collect();
-        cluster.decide(&Entry::Waiver(cluster.keys.endorse(Waiver { nodes })));
+        cluster.decide(&Entry::Waiver(cluster.keys.decision(cluster.map().charter(), Waiver { nodes })));
         cluster.run_until("they died", |it| lost.iter().all(|&node| it.map().is_dead(node)));
         cluster.lost_receipts.take_if(|_| self.random.random());
         cluster.amend(|charter| {

@@ -42,7 +42,7 @@ pub fn rebuild(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
 /// The same for nodes that are silent already.
 fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessId) {
     let dead = lost.iter().map(|&node| cluster.map().incarnation(node)).collect();
-    cluster.decide(&Entry::Waiver(cluster.keys.endorse(Waiver { nodes: dead })));
+    cluster.decide(&Entry::Waiver(cluster.keys.decision(cluster.map().charter(), Waiver { nodes: dead })));
     cluster.run_until("they died", |it| lost.iter().all(|&node| it.map().is_dead(node)));
     retire(cluster, lost);
     let is_stopped = |&range: &RangeId| {
