@@ -109,11 +109,11 @@ fn whatever_other_keys_seal_a_retry_gets_its_first_reply_and_a_new_router_its_fi
 fn a_reader_brings_a_range_to_no_beat_that_has_not_begun() {
     let (mut cluster, readers) = with_readers();
     let beat = cluster.stamp().beat;
-    for reader in readers {
+    for (reader, most) in readers.into_iter().zip([beat, last_beat(0) - 1]) {
         let ticket = Ticket { session: session_of(reader, 1), number: 1, floor: 0 };
-        cluster.seal_as(reader, ticket, Stamp::start_of(beat + 1_000));
+        cluster.seal_as(reader, ticket, Stamp::start_of(last_beat(0)));
+        assert!(cluster.stamp().beat <= most);
     }
-    assert!(cluster.stamp().beat < beat + 100);
 }
 
 #[test]
