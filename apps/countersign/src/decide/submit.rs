@@ -330,6 +330,8 @@ fn log(panel: &mut Panel, ledger: &mut Ledger, decision: &Entry, is_late: impl F
     let mut was_refused = false;
     loop {
         if let Err(refusal) = ledger.map().admit(ledger.map().time_ms(), decision) {
+            // Its signatures were enough for the charter that it was drafted on.
+            ensure!(refusal != Refusal::Unendorsed, "an amendment has withdrawn it; draft it again");
             bail!("the cluster has changed since this was drafted ({refusal}); draft it again");
         }
         let refusals = offer(panel, decision)?;
