@@ -20,13 +20,15 @@ use std::process::Command;
 use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually, program, spread_key};
 use serde_json::Value;
 
-/// Commit `f292430` wrote that of format 4, before ranges' clocks moved by ticks.
-const SAMPLES: [&str; 6] = [
+/// Commit `f292430` wrote that of format 4, before ranges' clocks moved by ticks. `e1d06905` is the release of format 6,
+/// and a later build wrote the other sample of that format.
+const SAMPLES: [&str; 7] = [
     "0.1.0-test-keys.tar.gz",
     "0.2.0-test-keys.tar.gz",
     "0.3.0-test-keys.tar.gz",
     "format-4-test-keys.tar.gz",
     "format-5-test-keys.tar.gz",
+    "e1d06905-test-keys.tar.gz",
     "format-6-test-keys.tar.gz",
 ];
 /// Those before this one are plain.

@@ -6,6 +6,7 @@
 //! | `saved/` | The same after a checkpoint, with locks, outcomes, a cut-off for ids and the feed's records in the stores |
 //! | `sent.json` | How many transfers each payer had sent. Its last got no reply |
 //! | `backup/` | A backup from before the transfers |
+//! | `standby/` | The `dev` folder of a standby, killed once it had that backup and all that was archived. Only [`RELEASED`] has it |
 
 use std::fs;
 use std::sync::Arc;
@@ -16,10 +17,13 @@ use countersign_credentials::{find_disk_keys, load_key};
 use countersign_disk::{Disk, Options, open_node};
 use countersign_types::Span;
 use countersign_types::disk::{Rows, Space};
+use tempfile::TempDir;
 
 use super::*;
 
-const SAMPLE: &str = "format-6-unfinished-test-keys.tar.gz";
+/// A build that came after the release of format 6 wrote this one.
+const UNRELEASED: &str = "format-6-unfinished-test-keys.tar.gz";
+const RELEASED: &str = "e1d06905-unfinished-test-keys.tar.gz";
 const PAYERS: usize = 16;
 /// Its id has expired, so it counts again.
 const EXPIRED: [&str; 4] = ["ONCE", "expired", "INCR", "{old}count"];
@@ -73,27 +77,67 @@ fn wait_until_archived(cluster: &Cluster) {
     }
 }
 
+/// The options that give `target` the archive of the cluster in `scratch`.
+fn feed_options(scratch: &Path, target: &Cluster) -> String {
+    let feeder = load_key(&scratch.join("cluster/keys/feeder1.key")).unwrap().public();
+    format!("--dir {} --feed cluster/feed --feed-signed-by {feeder}", target.dir().display())
+}
+
+fn restore_command(scratch: &Path, target: &Cluster) -> String {
+    let (backup, feed) = (run(scratch, "backup verify backup"), feed_options(scratch, target));
+    format!("restore {feed} --from backup --digest {} --until end", backup["digest"].as_str().unwrap())
+}
+
 /// Restores the backup into a new cluster, with the feed up to now.
 fn restored(source: &Cluster) -> Cluster {
     wait_until_archived(source);
-    let feeder = load_key(&source.credentials("feeder1").1).unwrap().public();
-    let digest = run(source.scratch(), "backup verify backup")["digest"].take();
-    let (target, scratch) =
-        (Cluster::start_with(spec(), Reservation::without_turn, |_| {}), source.scratch());
-    let (folder, digest) = (target.dir().display(), digest.as_str().unwrap());
-    let feed = format!("--feed cluster/feed --feed-signed-by {feeder} --until end");
-    run(scratch, &format!("restore --dir {folder} --from backup --digest {digest} {feed}"));
+    let target = Cluster::start_with(spec(), Reservation::without_turn, |_| {});
+    run(source.scratch(), &restore_command(source.scratch(), &target));
     target
+}
+
+fn resume(sample: &str, folder: &str) -> (Cluster, [i64; PAYERS]) {
+    let cluster = Cluster::start_with(spec(), Reservation::for_sample, |scratch| {
+        unpack(sample, scratch);
+        fs::rename(scratch.join(folder), scratch.join("cluster")).unwrap();
+    });
+    let sent = serde_json::from_slice(&fs::read(cluster.scratch().join("sent.json")).unwrap()).unwrap();
+    (cluster, sent)
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+/// Kills the cluster and keeps its scratch folder. Its standby needs the same ports.
+fn lose(cluster: Cluster) -> TempDir {
+    let kept = TempDir::new().unwrap();
+    cluster.kill(&cluster.names(|it| cluster.is_running(&it.name)));
+    copy(cluster.scratch(), kept.path());
+    kept
+}
+
+#[test]
+fn a_standby_goes_on_with_an_archive_that_two_releases_wrote_and_is_promoted() {
+    let (source, sent) = resume(RELEASED, "logged");
+    assert_whole_and_repeatable(&source, &sent);
+    wait_until_archived(&source);
+    let lost = lose(source);
+    let (standby, _) = resume(RELEASED, "standby");
+    run(lost.path(), &format!("standby promote {}", feed_options(lost.path(), &standby)));
+    for (payer, sent) in sent.into_iter().enumerate() {
+        assert_eq!(standby.client().insist(&["GET", &keys_of(payer)[1]]).number(), Some(sent));
+    }
+    assert_whole_and_repeatable(&standby, &sent);
+    assert!(standby.alerts().iter().all(|alert| !is_about_a_copy(&alert.kind)));
+    standby.assert_clean();
 }
 
 #[test]
 fn transactions_end_whole_and_the_feed_goes_on_without_a_gap() {
-    for folder in ["logged", "saved"] {
-        let cluster = Cluster::start_with(spec(), Reservation::for_sample, |scratch| {
-            unpack(SAMPLE, scratch);
-            fs::rename(scratch.join(folder), scratch.join("cluster")).unwrap();
-        });
-        let sent = serde_json::from_slice(&fs::read(cluster.scratch().join("sent.json")).unwrap()).unwrap();
+    for (sample, folder) in [RELEASED, UNRELEASED].into_iter().flat_map(|it| [(it, "logged"), (it, "saved")])
+    {
+        let (cluster, sent) = resume(sample, folder);
         assert_whole_and_repeatable(&cluster, &sent);
         assert_eq!(cluster.client().insist(&EXPIRED), Reply::Integer(2), "{folder}");
         assert_whole_and_repeatable(&restored(&cluster), &sent);
@@ -177,16 +221,7 @@ fn a_new_sample() {
     fs::write(scratch.join("sent.json"), Value::from(sent).to_string()).unwrap();
     let others = cluster.names(|it| cluster.is_running(&it.name));
     cluster.kill(&others);
-    let copy_to = |folder| {
-        assert!(
-            Command::new("cp")
-                .args(["-a", "cluster", folder])
-                .current_dir(&scratch)
-                .status()
-                .unwrap()
-                .success()
-        )
-    };
+    let copy_to = |folder| copy(&scratch.join("cluster"), &scratch.join(folder));
     copy_to("logged");
 
     // Only a router can end a transaction.
@@ -206,5 +241,11 @@ fn a_new_sample() {
     store.scan(Space::Locks, &Span::default(), false, &mut describe).unwrap();
     println!("{rows}");
     assert!(rows.contains("lock on") && rows.contains("outcome"), "the kill came between transactions");
-    write::pack(&scratch, &["logged", "saved", "sent.json", "backup"], archive);
+    drop(store);
+
+    let lost = lose(cluster);
+    let standby = Cluster::start_with(spec(), Reservation::for_sample, |_| {});
+    run(lost.path(), &(restore_command(lost.path(), &standby) + " --standby"));
+    copy(&lose(standby).path().join("cluster"), &lost.path().join("standby"));
+    write::pack(lost.path(), &["logged", "saved", "standby", "sent.json", "backup"], archive);
 }
