@@ -50,6 +50,8 @@ pub enum Action {
     AwaitIntake(Lane),
     /// Record that the copy is checked.
     LogChecked,
+    /// Record that a leader has found its data wrong.
+    LogAccused,
     /// A step of this duty cost less than it was charged.
     Refund(Duty, u64),
     Halt(DiskError),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use countersign_chain::{ChainClient, Start};
 use countersign_kv as kv;
-use countersign_raft::Environment;
+use countersign_raft::{Data, Environment};
 use countersign_types::disk::{DiskError, Files, Progress, RunPage, Space, Store, Wal};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Page;
@@ -140,27 +140,14 @@ impl Node {
 
         // The ranges whose logs end at an entry that has been altered.
         let (mut broken, mut skipped) = (BTreeSet::new(), BTreeSet::new());
+        let mut hit = Vec::new();
         for bytes in saved_copies {
-            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?)?);
+            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?, (&damage, &mut hit))?);
         }
         if is_new && damage.is_empty() && store_ends_at.is_none() {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
         }
         node.feed.follow_charter(&mut node.executor);
-        // Before the replay, which must not apply entries on top of a hole.
-        let mut hit = Vec::new();
-        node.executor.call_all(|replica, turn| {
-            let bounds = &replica.state.shape().span;
-            let pages = &replica.state.summary.sessions.pages;
-            let is_hit = |(space, span): &(Space, Span)| match space {
-                Space::Kept => pages.iter().any(|page| span.contains(&Page::key(page.row))),
-                _ => kv::span_in(*space, bounds).overlaps(span),
-            };
-            if damage.iter().any(is_hit) {
-                replica.state.raft.discard_data(turn.env, &mut turn.out.raft);
-                hit.push(replica.state.range());
-            }
-        });
         let mut ahead = ReadAhead::default();
         let mut replay =
             |at: usize, (record, bytes): (Result<Record, codec::DecodeError>, usize)| match record? {
@@ -281,6 +268,15 @@ impl Node {
             Record::Format3Stop { .. } | Record::Starts(_) | Record::Checkpointed(_) | Record::Blocks(_) => {
                 return Ok(());
             }
+            Record::Accused { range, copy, index } => {
+                self.executor.call(range, |Replica { state, .. }, turn| {
+                    if state.raft.me().copy == copy {
+                        state.accused_at = state.accused_at.max(index);
+                        turn.out.need(Duty::Save);
+                    }
+                });
+                return Ok(());
+            }
             Record::Checked { range, copy } => (range, copy, None),
             Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
                 (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))
@@ -314,14 +310,19 @@ impl Node {
     }
 }
 
-/// Returns the copy's range if its log is broken.
-fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<RangeId>, OpenError> {
-    let (live, sources, pages) = match saved {
+/// Returns the copy's range if its log is broken, and adds it to `hit` if the `damage` has taken any of its rows.
+fn restore(
+    executor: &mut Executor,
+    saved: SavedCopy<'_>,
+    (damage, hit): (&[(Space, Span)], &mut Vec<RangeId>),
+) -> Result<Option<RangeId>, OpenError> {
+    let accused_at = if let SavedCopy::Live(.., index) = saved { index } else { 0 };
+    let (mut live, sources, pages) = match saved {
         SavedCopy::Gone(tombstone) => {
             executor.replicas.gone.insert(tombstone.shape.range, tombstone);
             return Ok(None);
         }
-        SavedCopy::Live(live, sources, pages) => (live, sources, pages),
+        SavedCopy::Live(live, sources, pages, _) => (live, sources, pages),
         SavedCopy::Format6(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format5(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format4(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
@@ -332,10 +333,19 @@ fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<Range
     if live.is_fenced {
         executor.env.starts.fence(live.summary.shape.range);
     }
+    let is_hit = |(space, span): &(Space, Span)| match space {
+        Space::Kept => pages.iter().any(|page| span.contains(&Page::key(page.row))),
+        _ => kv::span_in(*space, &live.summary.shape.span).overlaps(span),
+    };
+    // A whole copy works out its entries as soon as it exists, which it must not do on top of a hole.
+    if damage.iter().any(is_hit) {
+        live.data = if live.data == Data::Whole { Data::Partial } else { live.data };
+        hit.push(live.summary.shape.range);
+    }
     let (mut replica, is_intact) = saved::restore(live, sources.is_empty(), &executor.env)?;
     let range = replica.state.range();
     executor.services.pages.note_used(&pages);
-    replica.state.summary.sessions.pages = pages;
+    (replica.state.summary.sessions.pages, replica.state.accused_at) = (pages, accused_at);
     executor.insert(replica, false);
     Ok((!is_intact).then_some(range))
 }

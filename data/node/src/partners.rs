@@ -22,7 +22,12 @@ pub enum Stand {
     Freezing,
     /// The upper copy holds its range's final state, and this is what the store lacks of it. It is not saved if it
     /// came in an image that a restart would lose.
-    Frozen { summary: Arc<Summary>, is_saved: bool, clock_seen: Option<(RangeClock, Millis)> },
+    Frozen {
+        summary: Arc<Summary>,
+        is_saved: bool,
+        is_accused: bool,
+        clock_seen: Option<(RangeClock, Millis)>,
+    },
 }
 
 #[derive(Default)]

@@ -132,7 +132,11 @@ impl Splits {
     /// Surveys are spaced by bytes written, so their cost is proportional to the writing.
     fn needs_survey(&self, copy: &State, env: &Env) -> bool {
         let (limit, written_bytes) = (env.limits().range_bytes, copy.summary.written_bytes);
-        let may_shrink = self.full_tag.is_some() && written_bytes > 0;
+        // The gauge for merges may have measured the range since, and so cleared that count.
+        let may_shrink = self
+            .full_tag
+            .as_ref()
+            .is_some_and(|(_, bytes)| written_bytes > 0 || copy.estimated_bytes() < *bytes);
         let may_have_grown =
             (!self.has_surveyed || written_bytes > limit / 4) && copy.estimated_bytes() > limit;
         (may_shrink || may_have_grown) && self.survey_task.is_none()

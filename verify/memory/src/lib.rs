@@ -313,6 +313,11 @@ impl MemoryDisk {
         self.state().cold = cold;
     }
 
+    /// Lookups of a client's key find this value until the key is written again. Scans still find the true one.
+    pub fn misread(&self, key: Bytes, value: Option<Bytes>) {
+        self.state().image.store.misread.insert((Space::Data, key), value);
+    }
+
     /// Makes reads within a span fail. The next crash empties the span, and the store reports it as lost.
     pub fn damage_span(&self, space: Space, span: Span) {
         self.state().image.store.damage(space, span);

@@ -64,6 +64,8 @@ pub(super) struct State {
     unreadable: Vec<(Space, Span)>,
     lost: Vec<(Space, Span)>,
     lost_taken: bool,
+    /// What lookups find in the place of these rows, until they are written again.
+    pub misread: Changes,
 }
 
 /// What a process has done with its store on its own thread. The node's own records are left out.
@@ -90,6 +92,11 @@ pub(super) struct Reading {
 }
 
 impl State {
+    fn look_up(&self, spaces: &Spaces, space: Space, key: &[u8]) -> Option<Bytes> {
+        let misread = self.misread.iter().find(|(row, _)| (row.0, &row.1[..]) == (space, key));
+        misread.map(|(_, value)| value).or(spaces[space as usize].get(key)).cloned().flatten()
+    }
+
     pub fn pending(&self) -> bool {
         self.pending.is_some()
     }
@@ -185,7 +192,7 @@ impl Rows for Background<'_> {
         let state = &mut *self.0.state();
         state.image.store.check(space, |span| span.contains(key))?;
         state.reading.warm.insert((space, Bytes::copy_from_slice(key)));
-        Ok(state.image.store.live[space as usize].get(key).cloned().flatten())
+        Ok(state.image.store.look_up(&state.image.store.live, space, key))
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
@@ -199,8 +206,9 @@ struct Held<'a>(&'a MemoryDisk, &'a Spaces);
 
 impl Rows for Held<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.0.state().image.store.check(space, |span| span.contains(key))?;
-        Ok(self.1[space as usize].get(key).cloned().flatten())
+        let store = &self.0.state().image.store;
+        store.check(space, |span| span.contains(key))?;
+        Ok(store.look_up(self.1, space, key))
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
@@ -325,6 +333,7 @@ impl Store for MemoryStore {
         let store = &mut self.0.state().image.store;
         store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
         store.changes.insert((space, key.clone()), value.clone());
+        store.misread.retain(|row, _| (row.0, &row.1) != (space, &key));
         let old = Arc::make_mut(&mut store.live[space as usize]).insert(key.clone(), value.clone()).flatten();
         let size = &mut store.sizes[space as usize];
         *size = size.map(|size| size.after(&key, [old.as_deref(), value.as_deref()]));

@@ -46,6 +46,8 @@ pub struct Hold {
     pub pulled_bytes: u64,
     /// The asker only compares its own data with the voters', and so needs no entries kept.
     pub is_check: bool,
+    /// It has a cause for that, so the holders also look each row up, as commands do.
+    pub is_thorough: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -245,6 +245,9 @@ fn carry_out_actions(
             Action::CaughtUp(bytes) => actions.stats.copied_bytes += bytes as u64,
             Action::AwaitIntake(lane) => services.intake.add(lane, range, state.healthy_voters(env)),
             Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
+            Action::LogAccused => {
+                _ = services.wal.append(&Record::Accused { range, copy: me.copy, index: state.accused_at })
+            }
             Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
             Action::Halt(error) => _ = fault.get_or_insert(error),
         }

@@ -28,10 +28,11 @@ pub fn finish(
 ) -> Result<Option<RangeId>, DiskError> {
     let last = copy.summary.steps.last().filter(|change| change.step == Step::Absorb);
     let Some(change) = last.cloned() else { return Ok(None) };
-    let Some(Stand::Frozen { summary: upper, clock_seen, .. }) = env.local.partners.of(&change.warrant.order)
+    let Some(Stand::Frozen { summary: upper, clock_seen, is_accused, .. }) =
+        env.local.partners.of(&change.warrant.order)
     else {
         unreachable!("a copy without its partner does not apply the step")
     };
-    inherit::merge(copy, (&upper, clock_seen), &change.warrant, store, env, out)?;
+    inherit::merge(copy, (&upper, clock_seen, is_accused), &change.warrant, store, env, out)?;
     Ok(Some(upper.shape.range))
 }

@@ -18,6 +18,8 @@ pub struct Candidate {
     /// When it was first asked. A copy that is new has seen no load yet.
     since: Option<Millis>,
     gauge: Option<Box<Gauge>>,
+    /// What had been written when that began. It may not see the rest.
+    gauged_bytes: u64,
     measure: Option<Box<Measure>>,
 }
 
@@ -48,7 +50,7 @@ impl Candidate {
         }
         out.need(Duty::Tell);
         if self.gauge.is_none() && self.is_outdated(copy, env) {
-            copy.has_deleted = false;
+            (copy.has_deleted, self.gauged_bytes) = (false, copy.summary.written_bytes);
             self.gauge = Some(Box::new(Gauge::new(copy.shape().span.clone(), small_bytes(env))));
         }
         if self.gauge.is_some() {
@@ -83,7 +85,8 @@ impl Candidate {
         };
         let (span, overflowed_in) = (gauge.span().clone(), gauge.overflowed_in());
         if overflowed_in.is_none() && span == copy.shape().span {
-            (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (gauge.bytes(), 0);
+            let unseen_bytes = copy.summary.written_bytes.saturating_sub(self.gauged_bytes);
+            (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (gauge.bytes(), unseen_bytes);
         }
         let written_bytes = copy.summary.written_bytes;
         self.measure = Some(Box::new(Measure { span, at: env.now(), overflowed_in, written_bytes }));

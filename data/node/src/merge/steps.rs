@@ -48,6 +48,7 @@ impl Poster {
                 Stand::Frozen {
                     summary: Arc::new(copy.summary.clone()),
                     is_saved,
+                    is_accused: copy.is_accused(),
                     clock_seen: copy.clock_seen,
                 },
             )),

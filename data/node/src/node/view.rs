@@ -37,6 +37,8 @@ pub struct CopyView<'a> {
     pub consistent: bool,
     /// Its data is known to share no other copy's fault.
     pub checked: bool,
+    /// A leader has said that its data is wrong, and it has not been compared since.
+    pub is_accused: bool,
     /// The index of its latest image, or of its latest comparison with the other voters' images.
     pub imaged_at: Index,
     pub disputes: &'a [Dispute],
@@ -58,6 +60,7 @@ fn view<'a>(replica @ Replica { state, .. }: &'a Replica, env: &Env) -> CopyView
         is_pulling: replica.is_pulling(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
         checked: state.is_checked(),
+        is_accused: state.is_accused(),
         imaged_at: state.consistent_at,
         disputes: &state.summary.disputes,
         keeping: state.summary.keeping,

@@ -76,8 +76,9 @@ impl Outcome {
     #[inline]
     pub fn is_change(&self) -> bool {
         match self {
-            Self::Write(Written { client, effects, .. }, _) => {
-                effects.iter().any(countersign_kv::snapshot::is_change)
+            Self::Write(Written { client, effects, .. }, fed) => {
+                fed.may_change
+                    || effects.iter().any(countersign_kv::snapshot::is_change)
                     || client
                         .as_ref()
                         .is_some_and(|(_, reply)| countersign_kv::restore::changed_by(reply).is_some())

@@ -121,7 +121,7 @@ impl State {
         changes::store(Change::Write { effects: &effects, purged: purged.as_ref() }, summary, store);
         if let Some(span) = &purged {
             changes::note(
-                Fed { stamp: summary.stamp, records: Some(stamps::purge(span)) },
+                Fed { stamp: summary.stamp, records: Some(stamps::purge(span)), may_change: true },
                 summary,
                 store,
                 env,

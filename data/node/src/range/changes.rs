@@ -41,7 +41,7 @@ pub fn store(change: Change, summary: &mut Summary, store: &mut dyn Store) {
 
 /// Gives the range the entry's stamp, and the change feed its records.
 #[inline]
-pub fn note(Fed { stamp, records }: Fed, summary: &mut Summary, store: &mut dyn Store, env: &Env) {
+pub fn note(Fed { stamp, records, .. }: Fed, summary: &mut Summary, store: &mut dyn Store, env: &Env) {
     summary.stamp = summary.stamp.max(stamp);
     if let Some(it) = records.filter(|it| !it.tape.bytes().is_empty()) {
         env.local.records.borrow_mut().file(

@@ -79,7 +79,8 @@ impl Checker {
         if !copy.is_whole() || self.has_missed_a_cut(copy) || !copy.raft.log().holds(copy.ahead.through) {
             self.cuts = copy.raft.log().cuts();
             (self.fetched_through, self.is_fetch_void) = (Position::default(), self.is_fetching);
-            copy.ahead = Ahead::after(&copy.summary);
+            copy.ahead =
+                if copy.is_whole() { copy.ahead.anew(&copy.summary) } else { Ahead::after(&copy.summary) };
             (self.waits_for, self.listed, self.confirmations) = (0, None, SmallVec::new());
             self.unstamped.clear();
             // Decoded entries are numbered back from the end of the log, which the cut may have moved.
@@ -156,11 +157,11 @@ impl Checker {
                 // The rows that it would read are newer than the entry.
                 Payload::Work(work) if index <= copy.consistent_at => {
                     (self.matched_after, copy.is_unchecked) = (index, true);
-                    let stated = work.stated.map(|it| it.0);
+                    let (may_change, stated) = (work.may_change(), work.stated.map(|it| it.0));
                     let reply = stated.as_ref().and_then(|it| it.client.as_ref()).map(|(_, reply)| reply);
                     deleted = purge::deleted(&work.job, &copy.raft.members().as_of(index).span, reply);
                     let nothing = || Written { client: None, clock_ms: 0, effects: Vec::new() };
-                    let fed = Fed { stamp: copy.next_stamp(work.stamp), records: None };
+                    let fed = Fed { stamp: copy.next_stamp(work.stamp), records: None, may_change };
                     let written = stated.or(work.stamp.map(|_| nothing()));
                     written.map_or(Outcome::Nothing, |written| outcome(&work.job, written, fed))
                 }
@@ -212,7 +213,8 @@ impl Checker {
                         Job::Open(_) => stamps::opening(&effects, bounds),
                         _ => stamps::filled(records, &effects),
                     };
-                    let fed = Fed { stamp: copy.next_stamp(work.stamp), records };
+                    let fed =
+                        Fed { stamp: copy.next_stamp(work.stamp), records, may_change: work.may_change() };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
                         self.matched_after = index;

@@ -21,7 +21,6 @@ use countersign_types::wire::raft::{CHAIN_START, UNCHAINED};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Hash, Millis, RulesVersion};
 
-use super::ahead::Ahead;
 use super::shed::ShedWrites;
 use super::state::State;
 use super::{disputed, past};
@@ -77,7 +76,7 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
     if let Some(step) = own.steps.last() {
         past::pass_on_dispute(own, &mut summary, &step.warrant, env, out);
     }
-    let mut ahead = Ahead::after(&summary);
+    let mut ahead = parent.ahead.anew(&summary);
     ahead.is_still = parent.ahead.is_still;
     State {
         raft,
@@ -97,10 +96,11 @@ pub fn split(parent: &mut State, shape: Shape, store: &mut dyn Store, env: &Env,
 }
 
 /// `lower` has just applied the step with this warrant, which widens it over the frozen range `upper`. Of the upper
-/// copy's own state only `clock_seen` comes with it: a copy that is unchecked or not whole is never absorbed.
+/// copy's own state only `clock_seen` and any accusation come with it: a copy that is unchecked or not whole is
+/// never absorbed.
 pub fn merge(
     lower: &mut State,
-    (upper, upper_seen): (&Summary, Option<(RangeClock, Millis)>),
+    (upper, upper_seen, is_accused): (&Summary, Option<(RangeClock, Millis)>, bool),
     warrant: &Warrant,
     store: &mut dyn Store,
     env: &Env,
@@ -112,12 +112,12 @@ pub fn merge(
         clock_seen,
         upgraded_at_ms,
         ahead,
+        accused_at,
         // These are about the lower range's log, which goes on.
         raft: _,
         pace: _,
         consistent_at: _,
         is_unchecked: _,
-        accused_at: _,
         has_deleted: _,
         has_let_another_begin: _,
         ticks: _,
@@ -148,6 +148,9 @@ pub fn merge(
         // The joined list of snapshots says it anew.
         keeping: _,
     } = upper;
+    if is_accused {
+        *accused_at = summary.applied.index;
+    }
     // No entry after the step has been worked out yet.
     summary.marks = summary.marks.joined(marks);
     (summary.changed, ahead.marks, ahead.is_still) = (summary.chain, summary.marks.clone(), false);

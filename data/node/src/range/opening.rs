@@ -14,10 +14,10 @@ use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv};
 use countersign_raft::{Environment, Index};
 use countersign_types::Millis;
-use countersign_types::disk::{DiskError, Store};
+use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::moment::{Digest, Proof};
 use countersign_types::snapshot::{MAX_OPEN, SnapshotId};
-use countersign_types::wire::replica::Job;
+use countersign_types::wire::replica::{Cursor, Job, Summary};
 
 use super::ahead::{Ahead, Newest};
 use super::payload::{Payload, Work};
@@ -32,8 +32,16 @@ use crate::work::budget::{Blocked, Class};
 
 impl Ahead {
     fn note_opened(&mut self, id: SnapshotId, index: Index) {
+        self.opened.retain(|it| *it != (id, index));
         self.opened.drain(..self.opened.len().saturating_sub(MAX_OPEN - 1));
         self.opened.push((id, index));
+    }
+
+    /// Begins again after the summary's entry. A drop leaves no other trace of the snapshots that were opened before.
+    pub fn anew(&self, summary: &Summary) -> Self {
+        let mut ahead = Self::after(summary);
+        ahead.opened.extend(self.opened.iter().filter(|(_, index)| *index <= summary.applied.index));
+        ahead
     }
 
     /// For an entry that has been [named](name).
@@ -79,6 +87,16 @@ fn opened_by(proof: &Proof, copy: &State) -> Option<SnapshotId> {
     (!copy.has_closed_keys()).then(|| proof.id(copy.last_change()))
 }
 
+/// Whether an opening would read a row on which the copies differ. Those without an outcome could make a snapshot that
+/// holds half of its transaction.
+fn is_in_dispute(copy: &State) -> bool {
+    copy.summary.disputes.iter().any(|dispute| match &dispute.row {
+        Cursor { space: Space::Locks, key } => kv::locks::rows::is_outcome(key),
+        Cursor { space: Space::Past, key } => **key == *kv::snapshot::list_key(&copy.shape().span),
+        _ => false,
+    })
+}
+
 /// For the entry that a copy is about to work out: puts the snapshot's id in the place of its proof.
 #[inline]
 pub fn name(mut payload: Payload, copy: &State) -> Payload {
@@ -121,6 +139,9 @@ impl Opener {
     ) -> Result<Result<(), Blocked>, DiskError> {
         for proof in env.local.cuts.proofs_after(self.seen, copy.last_change(), env.now()) {
             let Some(id) = opened_by(&proof, copy) else { continue };
+            if copy.ahead.opened.iter().any(|(opened, _)| *opened == id) || is_in_dispute(copy) {
+                continue;
+            }
             let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
             let quiet_ms =
                 RENEWED_WITHIN_MS.0 + RENEWED_WITHIN_MS.1 * env.chain.map().range_count() as Millis;

@@ -165,6 +165,15 @@ impl Work {
         self.stated.as_ref().map_or(&[], |it| &it.0.effects)
     }
 
+    /// Whether every copy counts it as a change, whatever it holds. Under the first meaning each went by its own effects.
+    #[inline]
+    pub fn may_change(&self) -> bool {
+        self.meaning > kv::FIRST_MEANING
+            && (matches!(self.job, Job::Purge(_))
+                || self.job.command().is_some_and(Command::changes_data)
+                || self.rows().iter().any(kv::snapshot::is_change))
+    }
+
     /// What stands for this result of it.
     #[inline]
     pub fn claim_of(&self, reply: Option<&Reply>, effects: &[Effect]) -> Claim {

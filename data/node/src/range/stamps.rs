@@ -11,13 +11,15 @@ use countersign_types::{Bytes, Span, keys};
 
 use crate::env::Env;
 
-/// What the change feed needs of an entry that has been worked out.
+/// What the change feed and snapshots need of an entry that has been worked out.
 #[derive(Default)]
 pub struct Fed {
     /// The default leaves the range's as it is.
     pub stamp: Stamp,
     /// A plain `SET` has none here, since its effect is its record.
     pub records: Option<Box<Taped>>,
+    /// It counts as a change even if it has changed nothing here, since it may have on a copy whose rows differ.
+    pub may_change: bool,
 }
 
 pub struct Taped {

@@ -153,6 +153,15 @@ impl State {
         self.accused_at > self.consistent_at
     }
 
+    /// Only a new accusation is logged, since a leader that lies can repeat one at will.
+    pub fn note_accused(&mut self, index: Index, out: &mut Actions) {
+        if !self.is_accused() && index > self.consistent_at {
+            out.push(crate::action::Action::LogAccused);
+        }
+        self.accused_at = self.accused_at.max(index);
+        [Duty::Tick, Duty::Save].into_iter().for_each(|duty| out.need(duty));
+    }
+
     /// Whether it should compare its data with the voters'. An unchecked learner has just had all that they can tell.
     pub fn is_doubted(&self) -> bool {
         self.is_accused() || (!self.is_checked() && self.shape().voters.contains(&self.raft.me()))

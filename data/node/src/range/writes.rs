@@ -330,7 +330,11 @@ impl Writes {
         let logged =
             Logged { meaning: kv::MEANING, clock_ms, once_ms, decision, claim, sender: call.from.id, write };
         let (index, bytes) = copy.propose_encoded(&(<Logged>::KIND, logged), out);
-        let fed = Fed { stamp: copy.next_stamp(call.stamp), records: stamps::filled(records, &effects) };
+        let fed = Fed {
+            stamp: copy.next_stamp(call.stamp),
+            records: stamps::filled(records, &effects),
+            may_change: call.command.changes_data(),
+        };
         let client = (!call.is_readers).then(|| (call.ticket, reply.clone()));
         let written = Written { client, clock_ms, effects };
         copy.note_job(ahead::Outcome::Write(written, fed));
@@ -414,6 +418,7 @@ impl Writes {
             Job::OpenBy(_) => Fed {
                 stamp: copy.next_stamp(Some(Default::default())),
                 records: stamps::opening(&effects, &copy.latest().span),
+                may_change: false,
             },
             _ => Fed::default(),
         };

@@ -38,6 +38,7 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
         live,
         Vec::from_iter((!replica.state.is_checked()).then_some(raft.me().copy)),
         summary.sessions.pages.clone(),
+        replica.state.accused_at,
     )
 }
 

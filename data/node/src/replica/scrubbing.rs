@@ -41,8 +41,7 @@ impl Scrubbing<'_> {
                 comparison.handle_listing((copy, &mut leader.disputes), (from, *listing), env, turn.out)
             }
             (Body::Diverged { index }, None) if is_from_leader => {
-                copy.accused_at = copy.accused_at.max(index.min(copy.raft.log().last().index));
-                turn.out.need(Duty::Tick);
+                copy.note_accused(index.min(copy.raft.log().last().index), turn.out)
             }
             // It was meant for a role that one of the two has since left.
             _ => {}
@@ -115,7 +114,12 @@ impl Scrubbing<'_> {
                 copy.summary.stamp.after(Default::default()),
                 stamps::rulings(&recorded, &copy.shape().span),
             );
-            changes::note(Fed { stamp, records: Some(records) }, &mut copy.summary, turn.store, turn.env);
+            changes::note(
+                Fed { stamp, records: Some(records), may_change: true },
+                &mut copy.summary,
+                turn.store,
+                turn.env,
+            );
         }
         for row in rows.into_iter().chain(locks) {
             changes::store(Change::Ruling(row), &mut copy.summary, turn.store);

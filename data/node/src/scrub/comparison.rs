@@ -100,6 +100,7 @@ impl Comparison {
             }
             let (mut round, is_suspicious) =
                 (Round::new(copy, true, env), std::mem::take(&mut self.is_suspicious));
+            round.hold.is_thorough = is_suspicious || copy.is_accused();
             round.ask(env, out);
             if is_suspicious {
                 out.push(crate::action::Action::ForgetCached);

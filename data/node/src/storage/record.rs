@@ -88,6 +88,12 @@ pub enum Record<E = Vec<Entry>> {
     Pulse(countersign_types::feed::Pulse),
     /// It is about to tell a feeder how far its copies are, for the cut of this beat.
     Listed(countersign_types::feed::Beat),
+    /// A leader has said that the copy's data is wrong at this entry.
+    Accused {
+        range: RangeId,
+        copy: CopyId,
+        index: Index,
+    },
 }
 
 /// What is known about the age of this disk.
@@ -129,7 +135,8 @@ pub enum SavedCopy<'a> {
     Format6(LiveCopy<Format6Summary>, Vec<CopyId>, Vec<Page>),
     /// The list is empty unless the copy is unchecked. 0.3.0 named the copies that its data came from.
     /// Its pages of replies are named in the same row, so that no damage can take them and leave the copy.
-    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>),
+    /// The index is that of its latest [accusation](Record::Accused).
+    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>, Index),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

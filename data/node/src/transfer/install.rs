@@ -126,6 +126,14 @@ fn compare(
         }
         true
     })?;
+    // Lookups read other parts of a table than scans do, and either may have been altered.
+    for at in std::mem::take(&mut unchanged) {
+        let (key, value) = &wanted[at];
+        match rows.get(space, key)? {
+            Some(found) if found == *value => unchanged.push(at),
+            found => replaced.extend(found.map(|found| (key.clone(), found, false))),
+        }
+    }
     let is_vacant = weight == 0;
     if !is_vacant {
         span = span.intersection(&before(stop)).intersection(&first(rows_max));

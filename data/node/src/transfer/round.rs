@@ -78,7 +78,15 @@ impl Round {
         let (nonce, committed) = (env.random(), copy.raft.commit());
         let asked = others(copy, env).into_iter().chain(is_check.then(|| copy.raft.me()));
         Self {
-            hold: Hold { nonce, at: None, piece_bytes, committed, pulled_bytes: 0, is_check },
+            hold: Hold {
+                nonce,
+                at: None,
+                piece_bytes,
+                committed,
+                pulled_bytes: 0,
+                is_check,
+                is_thorough: false,
+            },
             began_at: env.now(),
             answers: asked.map(|seat| (seat, None)).collect(),
             is_own_choice: false,

@@ -38,7 +38,7 @@ struct Held {
 }
 
 enum Stage {
-    Waiting { piece_bytes: usize },
+    Waiting { piece_bytes: usize, is_thorough: bool },
     Frozen(Box<Image>),
     Released,
 }
@@ -57,6 +57,7 @@ struct Contents {
     view: Frozen,
     summary: Summary,
     piece_bytes: usize,
+    is_thorough: bool,
     /// Counts against the node's limit on views, for as long as any task still reads this one.
     _slot: Arc<()>,
 }
@@ -101,6 +102,9 @@ impl Contents {
             codec::encode_into(&Item { space, key, value }, &mut items);
             true
         })?;
+        if self.is_thorough {
+            items = with_lookups(&items, rows.0)?;
+        }
         let range = self.summary.shape.range;
         Ok((Piece { range, summary, items, next: walked.next, ..Piece::default() }, walked.bytes as u64))
     }
@@ -118,6 +122,18 @@ impl Contents {
         };
         Task::new(Queue::Comparison, hash).at(&self.view)
     }
+}
+
+/// Lookups read other parts of a table than scans do. A row on which the two differ gets both as its value, and so
+/// differs from a sound copy's whichever is wrong.
+fn with_lookups(scanned: &[u8], rows: &mut dyn Rows) -> Result<Vec<u8>, DiskError> {
+    let mut items = Vec::with_capacity(scanned.len());
+    for Item { space, key, value } in codec::decode_each(scanned).expect("they were encoded here") {
+        let found = rows.get(space, key)?;
+        let both = (found.as_deref() != Some(value)).then(|| codec::encode(&(value, found)));
+        codec::encode_into(&Item { space, key, value: both.as_deref().unwrap_or(value) }, &mut items);
+    }
+    Ok(items)
 }
 
 impl Source {
@@ -161,7 +177,7 @@ impl Source {
 
     /// A leader's word can overtake the asker's, so one round may be held beside the asker's last.
     pub fn hold(&mut self, copy: &State, asker: Seat, hold: Hold, env: &Env) {
-        let Hold { nonce, at, piece_bytes, is_check, .. } = hold;
+        let Hold { nonce, at, piece_bytes, is_check, is_thorough, .. } = hold;
         let Some(index) = at.filter(|&at| copy.is_whole() && at >= copy.applied().max(copy.consistent_at))
         else {
             return;
@@ -171,7 +187,8 @@ impl Source {
         {
             let piece_bytes =
                 (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
-            let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes });
+            let (until, stage) =
+                (env.now() + HOLD_MS, Stage::Waiting { piece_bytes, is_thorough: is_check && is_thorough });
             self.0.push(Held { asker, nonce, is_check, is_in_use: false, until, index, stage });
         }
     }
@@ -215,7 +232,7 @@ impl Source {
     pub fn freeze(&mut self, copy: &State, store: &mut dyn Store, env: &Env) -> Vec<Task<Hashed>> {
         let mut tasks = Vec::new();
         self.0.retain_mut(|held| {
-            let Stage::Waiting { piece_bytes } = held.stage else { return true };
+            let Stage::Waiting { piece_bytes, is_thorough } = held.stage else { return true };
             if held.index > copy.applied() {
                 return true;
             }
@@ -229,7 +246,7 @@ impl Source {
             let view = store
                 .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
             let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
-            let contents = Arc::new(Contents { view, summary, piece_bytes, _slot });
+            let contents = Arc::new(Contents { view, summary, piece_bytes, is_thorough, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
             let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0 };

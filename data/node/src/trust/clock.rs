@@ -210,7 +210,15 @@ impl Ticker {
             return;
         }
         self.asked_at = Some(env.now());
-        signers::ask(copy.shape(), &Body::AskElapsed(elapsed.into()), env, out);
+        let by_ms = elapsed.by_ms.min(self.largest_ms(copy));
+        signers::ask(copy.shape(), &Body::AskElapsed(Elapsed { by_ms, ..elapsed }.into()), env, out);
+    }
+
+    /// It logs no tick that snapshots would cut short, since copies whose lists of them differ would then differ in
+    /// their clocks for good.
+    fn largest_ms(&self, copy: &State) -> Millis {
+        let has_none = copy.summary.keeping.is_none() && self.renewed_at <= copy.applied();
+        if has_none || self.renewed_at < self.ticked_at { Millis::MAX } else { SNAPSHOT_TICK_MS }
     }
 
     /// For the entry that has just been logged.
@@ -229,11 +237,11 @@ impl Ticker {
     ) {
         if copy.may_log_upkeep(env)
             && common(copy, elapsed, env) == Some(elapsed)
+            && elapsed.by_ms <= self.largest_ms(copy)
             && let Some(both) = signers::countersign(copy.shape(), elapsed, (from.node, signature), env)
         {
             let tick = entry(elapsed, Some(both), env);
-            let may_leap = self.renewed_at < self.ticked_at
-                && within_snapshots(&copy.summary, elapsed.by_ms) < elapsed.by_ms;
+            let may_leap = elapsed.by_ms > SNAPSHOT_TICK_MS;
             self.ticked_at =
                 copy.propose(&if may_leap { Action::Leap(tick) } else { Action::Tick(tick) }, out).0;
         }

@@ -62,3 +62,17 @@ fn a_replay_that_gets_another_result_than_the_entrys_leader_says_so_and_compares
         assert_eq!(bodies(sent).into_iter().any(compares), differs);
     }
 }
+
+#[test]
+fn a_copy_that_was_found_wrong_is_still_doubted_after_a_restart() {
+    for checkpoints in [false, true] {
+        let mut rig = Rig::with_data();
+        rig.tell(rig.shape.voters[1], 1, [Body::Diverged { index: 1 }]);
+        if checkpoints {
+            rig.disk.set_checkpoint_bytes(0);
+        }
+        tick(&mut rig);
+        rig.restart();
+        assert!(rig.copy().is_accused);
+    }
+}

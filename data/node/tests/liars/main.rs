@@ -399,6 +399,7 @@ fn a_flood_of_small_requests_gets_a_bounded_answer() {
         committed: Position::default(),
         pulled_bytes: 0,
         is_check: false,
+        is_thorough: false,
     };
     rig.tell(rig.shape.voters[2], 1, [Body::Image(ImageNote::Hold(hold))]);
     tick(&mut rig);

@@ -2,7 +2,7 @@
 
 use countersign_router::Failure;
 use countersign_types::command::{Op, Reply, Value, Write};
-use countersign_types::disk::{Space, Store};
+use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::sessions::{Sessions, Ticket};
@@ -310,5 +310,45 @@ fn two_outvoted_voters_of_five_do_not_trade_the_lead() {
         cluster.run(10_000);
         assert_eq!(cluster.copy(leader, FIRST).unwrap().term, term, "after a delay of {delay_ms} ms");
         cluster.assert_holds("k");
+    }
+}
+
+#[test]
+fn a_copy_that_was_found_wrong_is_still_doubted_after_a_merge() {
+    let mut cluster = Cluster::new(3, 1);
+    let upper = cluster.split("m");
+    cluster.settle();
+    cluster.set("n", "1");
+    cluster.run(1_000);
+    let follows = |&node: &ProcessId| cluster.node(node).unwrap().copies().all(|it| !it.leads);
+    let altered = cluster.voters().into_iter().find(follows).unwrap();
+    alter(&cluster, altered);
+    cluster.lose(move |sent| has_manifest(sent, altered));
+    cluster.submit(0, increment());
+    cluster.run_until("it was accused", |it| it.copy(altered, upper).unwrap().is_accused);
+    cluster.lose(|sent| has_manifest(sent, sent.to));
+    // The leader that accused it would take no consent of it.
+    cluster.restart(
+        cluster.voters().into_iter().find(|&node| cluster.copy(node, upper).unwrap().leads).unwrap(),
+    );
+    cluster.order_merge();
+    cluster.run_until("it merged", |it| it.copy(altered, FIRST).unwrap().shape.span.contains(b"n"));
+    assert!(cluster.copy(altered, FIRST).unwrap().is_accused);
+}
+
+#[test]
+fn a_row_that_is_wrong_only_for_lookups_is_found_and_repaired() {
+    for found in [Some(bytes("2")), None] {
+        let mut cluster = Cluster::new(3, 1);
+        let [leader, ..] = cluster.voters();
+        cluster.set("n", "1");
+        crate::transactions::checkpoint(&mut cluster, leader);
+        cluster.disk(leader).misread(bytes("n"), found);
+        cluster.submit(0, Op::Get { key: bytes("n") });
+        assert_eq!(cluster.await_result(0), crate::cluster::found("1"));
+        cluster.run_until("it was blamed", |it| it.reported.contains(&Kind::CopyDiverged));
+        cluster.run_until("it was repaired", |it| {
+            it.disk(leader).store().get(Space::Data, b"n") == Ok(Some(bytes("1")))
+        });
     }
 }

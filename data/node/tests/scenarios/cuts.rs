@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use countersign_node::Options;
-use countersign_types::command::{Command, Fault, Op, Reply, Value};
+use countersign_types::command::{Command, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::machine::TICK_MS;
@@ -429,4 +429,31 @@ fn a_snapshot_that_was_refused_in_an_outage_is_dropped_after_it() {
     assert!(matches!(&results[..], [Ok(Reply::Snapshots(it))] if matches!(**it, Managed::Refused(_))));
     let listed = cluster.ask(0, Command::Snapshots(Manage::List.into()));
     assert_eq!(listed, Ok(Reply::Snapshots(Managed::Listed(Vec::new()).into())));
+}
+
+#[test]
+fn a_leader_that_was_not_told_to_forget_a_snapshot_does_not_open_it_again_once_it_is_dropped() {
+    let mut cluster = cluster_with("a");
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
+    let drop = RangeStep { span: Span::default(), snapshot: id(&resumes), phase: Phase::Drop };
+    call(&mut cluster, Command::Snapshot(drop.into())).unwrap();
+    cluster.crash(cluster.voters()[0]);
+    assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE);
+}
+
+#[test]
+fn a_copy_on_which_the_last_write_changed_nothing_opens_the_same_snapshot_as_its_leader() {
+    let mut cluster = cluster_with("a");
+    let [leader, altered, _] = cluster.voters();
+    cluster.run(1_000);
+    cluster.disk(altered).store().put(Space::Data, bytes("a"), None);
+    cluster.lose(move |sent| has_manifest(sent, leader));
+    call(&mut cluster, Command::One(Write::Delete { keys: vec![bytes("a")] }.into())).unwrap();
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    get_then(&mut cluster, &resumes, "a").unwrap();
+    cluster.run(1_000);
+    assert_eq!(cluster.disk(altered).contents(Space::Past), cluster.disk(leader).contents(Space::Past));
 }

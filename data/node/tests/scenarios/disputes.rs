@@ -26,7 +26,7 @@ pub fn dispute(cluster: &mut Cluster, space: Space, key: &'static [u8]) -> Dispu
     let index = cluster.copy(altered[0], FIRST).unwrap().last.index + 1;
     for (node, value) in altered.into_iter().zip(["first", "second", "third", "fourth"]) {
         cluster.run_until("it applied the entry", |it| it.copy(node, FIRST).unwrap().applied.index == index);
-        cluster.disk(node).store().put(space, Bytes::copy_from_slice(key), Some(bytes(value)));
+        cluster.node_mut(node).store_mut().put(space, Bytes::copy_from_slice(key), Some(bytes(value)));
     }
     cluster.run_until("the row was listed", |cluster| !disputes(cluster, sound).is_empty());
     cluster.run(100);

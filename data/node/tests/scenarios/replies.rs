@@ -257,3 +257,40 @@ fn a_forgotten_write_runs_once_on_a_follower_that_its_router_cannot_reach() {
     assert_ne!(sum, found("2"), "the write ran twice");
     assert_eq!(sum, found("1"));
 }
+
+#[test]
+fn a_node_starts_without_the_page_of_replies_that_an_unapplied_repeat_needs() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([leader, ..], value) = (cluster.voters(), "v".repeat(LOG_BYTES));
+    let pages = Span::prefixed(&[PAGE_SERIES]);
+    cluster.set("k", &value);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(_)));
+    cluster.submit(0, Write::Take { key: bytes("k") }.into());
+    let write = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&write);
+    cluster.run_until("it paged the reply out", |it| {
+        !it.disk(leader).contents_within(Space::Kept, &pages).is_empty()
+    });
+    cluster.deliver_all();
+
+    cluster.lose(|sent| matches!(sent.message, Message::Client(_)) || crate::moves::has_entries(sent));
+    let last = cluster.copy(leader, FIRST).unwrap().last.index;
+    cluster.deliver_again(&write);
+    cluster.deliver_all();
+    assert_eq!(cluster.copy(leader, FIRST).unwrap().last.index, last + 1, "it has logged no repeat");
+    cluster.slow_checkpoints.insert(leader);
+    cluster.disk(leader).set_checkpoint_bytes(0);
+    cluster.run(40);
+    cluster.disk(leader).set_checkpoint_bytes(usize::MAX);
+    assert!(cluster.disk(leader).complete_checkpoint());
+    cluster.slow_checkpoints.clear();
+
+    cluster.disk(leader).damage_span(Space::Kept, pages);
+    cluster.crash(leader);
+    cluster.try_start(leader).expect("the node does not start");
+    cluster.heal();
+    cluster.run_until("it had an image", |it| {
+        it.copy(leader, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
+    });
+    assert_eq!(cluster.await_result(0), found(&value));
+}

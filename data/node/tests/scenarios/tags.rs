@@ -103,3 +103,21 @@ fn a_full_disk_gives_a_repeat_its_first_reply() {
     assert_eq!(pay(&mut cluster, "made"), first, "the repeat was refused");
     assert_eq!(pay(&mut cluster, "new"), Err(Failure::DiskFull));
 }
+
+#[test]
+fn a_full_tag_takes_writes_again_once_it_is_emptied_in_a_range_that_may_merge() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
+    let set = |cluster: &mut Cluster, key: String| {
+        cluster.run(100);
+        cluster.ask(0, Command::One(Op::Set { key: bytes(&key), value: vec![0; 16 << 10].into() }))
+    };
+    // Its neighbour is too large to absorb it.
+    (0..32).for_each(|number| _ = set(&mut cluster, format!("{{a}}{number}")).unwrap());
+    let is_refused = |number: &usize| set(&mut cluster, format!("{{t}}{number}")) == Err(Failure::TagFull);
+    (0..1000).find(is_refused).expect("the tag fills");
+    cluster.run(10_000);
+    cluster.ask(0, Command::Purge { span: countersign_types::Span::prefixed(b"{t}") }).unwrap();
+    cluster.run(10_000);
+    assert_eq!(set(&mut cluster, "{t}0".into()), Ok(Reply::One(Value::Ok)));
+}

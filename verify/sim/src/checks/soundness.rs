@@ -654,6 +654,7 @@ mod tests {
             is_unproved: false,
             consistent: true,
             checked: true,
+            is_accused: false,
             imaged_at: 0,
             disputes: &[],
             keeping: None,

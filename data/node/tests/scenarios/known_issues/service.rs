@@ -1,14 +1,13 @@
 //! Ranges that stop or are disturbed, although a majority of their voters run and hear each other.
 
-use countersign_types::command::{Op, Write};
+use countersign_types::command::Op;
 use countersign_types::disk::{Space, Store};
-use countersign_types::sessions::PAGE_SERIES;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, ReplicaMessage};
-use countersign_types::{Message, ProcessId, Role, Span, Standing};
+use countersign_types::{Message, ProcessId, Role, Standing};
 
 use crate::altered::bodies;
-use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, LOG_BYTES, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
 use crate::moves::has_entries;
 use crate::parting::{far_claim, forge};
 
@@ -206,44 +205,4 @@ fn known_issue_a_range_that_lacks_two_copies_makes_them_together() {
     cluster.heal();
     cluster.run_until("both had joined", |it| it.map().voters(FIRST).len() == 5);
     assert_eq!(begun, 5, "one waits for the other");
-}
-
-/// A start works out a checkpoint's unapplied entries before it discards the copies that damage has hit. Here one repeats a
-/// write, so the node looks for its reply in the lost page.
-#[test]
-#[should_panic(expected = "a page of remembered replies is missing")]
-fn known_issue_a_node_starts_without_the_page_of_replies_that_an_unapplied_repeat_needs() {
-    let mut cluster = Cluster::new(3, 1);
-    let ([leader, ..], value) = (cluster.voters(), "v".repeat(LOG_BYTES));
-    let pages = Span::prefixed(&[PAGE_SERIES]);
-    cluster.set("k", &value);
-    cluster.lose(|sent| matches!(sent.message, Message::Client(_)));
-    cluster.submit(0, Write::Take { key: bytes("k") }.into());
-    let write = std::mem::take(&mut cluster.lost);
-    cluster.deliver_again(&write);
-    cluster.run_until("it paged the reply out", |it| {
-        !it.disk(leader).contents_within(Space::Kept, &pages).is_empty()
-    });
-    cluster.deliver_all();
-
-    cluster.lose(|sent| matches!(sent.message, Message::Client(_)) || has_entries(sent));
-    let last = cluster.copy(leader, FIRST).unwrap().last.index;
-    cluster.deliver_again(&write);
-    cluster.deliver_all();
-    assert_eq!(cluster.copy(leader, FIRST).unwrap().last.index, last + 1, "it has logged no repeat");
-    cluster.slow_checkpoints.insert(leader);
-    cluster.disk(leader).set_checkpoint_bytes(0);
-    cluster.run(40);
-    cluster.disk(leader).set_checkpoint_bytes(usize::MAX);
-    assert!(cluster.disk(leader).complete_checkpoint());
-    cluster.slow_checkpoints.clear();
-
-    cluster.disk(leader).damage_span(Space::Kept, pages);
-    cluster.crash(leader);
-    cluster.try_start(leader).expect("the node does not start");
-    cluster.heal();
-    cluster.run_until("it had an image", |it| {
-        it.copy(leader, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
-    });
-    assert_eq!(cluster.await_result(0), found(&value));
 }

@@ -4,6 +4,7 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::snapshot::{CutReply, CutRequest, Manage, Managed, Owner, SnapshotId};
 
 use super::*;
+use crate::cluster::FIRST;
 use crate::cuts;
 
 fn create() -> Command {
@@ -101,4 +102,31 @@ fn a_drain_lets_payments_finish_and_pauses_commits_only_briefly() {
     // Its driver has died.
     cluster.run(200);
     assert_eq!(cluster.poll_result(0), Some(balances([1, 131])));
+}
+
+#[test]
+fn no_snapshot_opens_while_an_outcome_is_in_dispute() {
+    let mut cluster = Cluster::new(3, 1);
+    let outcome = countersign_kv::locks::rows::outcome_key(b"{zenith}", Default::default());
+    let [leader, ..] = cluster.voters();
+    crate::disputes::dispute(&mut cluster, Space::Locks, outcome.to_vec().leak());
+    cluster.node_mut(leader).store_mut().put(Space::Locks, outcome[..].into(), None);
+    assert_eq!(created(cluster.ask(1, create())), None);
+    assert!(cluster.voters().iter().all(|&node| cluster.disk(node).contents(Space::Past).is_empty()));
+}
+
+/// It has an outcome that the others lack, which no comparison has found yet.
+#[test]
+fn a_copy_that_does_not_open_a_snapshot_keeps_the_same_clock_as_those_that_do() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, altered, _] = cluster.voters();
+    cluster.lose(move |sent| crate::altered::has_manifest(sent, leader));
+    cluster.run(20_000);
+    let outcome = countersign_kv::locks::rows::outcome_key(b"{zenith}", Default::default());
+    cluster.node_mut(altered).store_mut().put(Space::Locks, outcome[..].into(), Some(bytes("")));
+    created(cluster.ask(1, create())).unwrap();
+    let clock = |cluster: &Cluster, node| cluster.node(node).unwrap().summary(FIRST).unwrap().clock;
+    cluster
+        .run_until("the clock ticked", |it| [leader, altered].iter().all(|&node| clock(it, node).ms() > 0));
+    assert_eq!(clock(&cluster, altered), clock(&cluster, leader));
 }
