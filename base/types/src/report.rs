@@ -108,6 +108,8 @@ pub enum Kind {
     FeedStalled,
     /// A node has dropped records of the change feed that were not archived, or a feeder has gone on after a gap.
     FeedGap,
+    /// A process has more acts to record than the command log takes from it for now.
+    RecordsDelayed,
 }
 
 impl Kind {
@@ -138,6 +140,7 @@ impl Kind {
             | ForkedRange
             | FeedStalled
             | FeedGap
+            | RecordsDelayed
             | RivalHead
             | UnreachableDestination
             | CoordinatorIdle

@@ -5,6 +5,7 @@
 use countersign_types::acts::{Act, ActKind, MAX_RANGES_LISTED, Record};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
+use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, Now, RulesVersion, codec};
 use serde::{Deserialize, Serialize};
 
@@ -30,11 +31,16 @@ pub struct Acts {
     unrecorded: Saved<Unrecorded>,
     /// Like the approvers' account of this process, it runs on the log's time and outlasts restarts.
     log_space: Saved<Bucket>,
+    report_at_ms: Millis,
 }
 
 impl Acts {
     pub fn open(files: &mut dyn Files) -> Self {
-        Self { unrecorded: Saved::open(files, "acts"), log_space: Saved::open(files, "log-space") }
+        Self {
+            unrecorded: Saved::open(files, "acts"),
+            log_space: Saved::open(files, "log-space"),
+            report_at_ms: 0,
+        }
     }
 
     pub fn note(&mut self, mut act: Act, clock: Now, chain: &ChainClient) {
@@ -43,6 +49,9 @@ impl Acts {
         if chain.charter().rules < RulesVersion::V3 {
             return;
         }
+        // Changes of users are never merely counted, and must not cost a purge its place.
+        let is_full = waiting.iter().filter(|it| !matches!(it.act.kind, ActKind::User { .. })).count()
+            >= MAX_WAITING_ACTS;
         loop {
             if let Some(earlier) = waiting.iter_mut().rev().find_map(|it| it.act.absorb(&act).then_some(it)) {
                 earlier.seen = earlier.seen.map(|(first, _)| (first, now));
@@ -52,10 +61,10 @@ impl Acts {
                 return;
             }
             match act.kind {
-                ActKind::Purge { by, .. } | ActKind::Read { by, .. } if waiting.len() >= MAX_WAITING_ACTS => {
+                ActKind::Purge { by, .. } | ActKind::Read { by, .. } if is_full => {
                     act.kind = ActKind::Unlisted { by, count: 1 }
                 }
-                ActKind::AskedPurge { user, .. } if waiting.len() >= MAX_WAITING_ACTS => {
+                ActKind::AskedPurge { user, .. } if is_full => {
                     act.kind = ActKind::AskedPurges { user, count: 1 }
                 }
                 _ => return waiting.push(Waiting { act, seen: Some((now, now)) }),
@@ -80,6 +89,37 @@ impl Acts {
 
     pub fn waiting(&self) -> usize {
         self.unrecorded.waiting.len()
+    }
+
+    /// Tells the approvers what waits for room in the log, so that no flood of acts can hide a later one.
+    pub fn report_delay(&mut self, clock: Now, chain: &mut ChainClient) {
+        let waiting = &self.unrecorded.waiting;
+        if waiting.is_empty()
+            || clock.steady_ms < self.report_at_ms
+            || self.log_space.available(chain.map().time_ms(), RECORDS) > 0
+        {
+            return;
+        }
+        self.report_at_ms = clock.steady_ms + REPORT_DELAY_MS;
+        let bytes = waiting.iter().map(|it| codec::size(&it.act)).sum::<usize>() + RECORD_BYTES;
+        let minutes = (bytes as u64).div_ceil(60 * RECORDS.per_s);
+        let (mut purgers, mut changed) = (Vec::new(), Vec::new());
+        for Waiting { act, .. } in waiting.iter().rev() {
+            let (names, name) = match &act.kind {
+                ActKind::AskedPurge { user, .. } | ActKind::AskedPurges { user, .. } => {
+                    (&mut purgers, &user[..])
+                }
+                ActKind::User { name, .. } => (&mut changed, &name[..]),
+                _ => continue,
+            };
+            names.extend((names.len() < DELAYED_USERS_NAMED && !names.contains(&name)).then_some(name));
+        }
+        let mut detail =
+            format!("has {} acts to record, which will take about {minutes} minutes", waiting.len());
+        for (what, names) in [("purges are by", purgers), ("changes are to the users", changed)] {
+            detail.extend((!names.is_empty()).then(|| format!("; the latest {what} {}", names.join(", "))));
+        }
+        chain.report(clock, Report::observed(Kind::RecordsDelayed, chain.identity().id, None, detail));
     }
 
     /// The record that the log should take now, if there is a new one or it is time to `repeat` the last.

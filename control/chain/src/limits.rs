@@ -169,6 +169,9 @@ pub const ACT_ENDED_MS: Millis = 1_000;
 pub const LONG_ACT_MS: Millis = 60_000;
 /// Further acts are only counted, by key, until there is room.
 pub const MAX_WAITING_ACTS: usize = 1_024;
+/// Acts that wait for room in the log are reported this often, with the names of so many users.
+pub const REPORT_DELAY_MS: Millis = 10_000;
+pub const DELAYED_USERS_NAMED: usize = 8;
 /// A record is closed at this size, and costs the log a signature and a block besides.
 pub const RECORD_BYTES: usize = 16 << 10;
 pub const RECORD_OVERHEAD_BYTES: usize = 700;

@@ -50,6 +50,7 @@ impl Teller {
         out: &mut Outbox,
     ) {
         self.acts.save_if_due(env.clock, env.chain.files());
+        self.acts.report_delay(env.clock, &mut env.chain);
         self.outlines.remember_discarded_map(env);
         let now = env.now();
         // The log would take what is dated by an old head for a replay. A saved one may be older than the last start's.

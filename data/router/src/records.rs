@@ -81,6 +81,7 @@ impl Records {
             _ = self.described.save_now(chain.files());
         }
         self.acts.save_if_due(now, chain.files());
+        self.acts.report_delay(now, chain);
         let quiet_ms = self.sent_ms.map_or(Millis::MAX, |at| now.steady_ms - at);
         // The log would take a message that names an old head for a replay.
         if quiet_ms >= RECORD_SPACING_MS

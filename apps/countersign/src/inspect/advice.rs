@@ -406,6 +406,12 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             data: (Safe, "The cluster has the writes. Only the feed may lack them."),
             next: "Start the feeders. If they report a gap, take a new backup, and have consumers begin again from it.",
         },
+        Kind::RecordsDelayed => Text {
+            summary: "{who} has more to record than the command log takes from it for now.",
+            effect: "`audit` lacks its latest purges, reads or changes of users. They wait in its data folder.",
+            data: (Safe, "Only the audit is behind."),
+            next: "Keep that folder until the reports stop. See the routers' access logs for the users that it names.",
+        },
         Kind::AnswersDiffer => Text {
             summary: "Two copies of a range worked out different results for one command.",
             effect: "No client was given a result that only one copy had. The third copy decides.",

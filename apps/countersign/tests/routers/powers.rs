@@ -150,3 +150,23 @@ fn a_second_router_with_the_same_key_is_reported_within_ten_seconds_and_a_restar
     eventually("it is reported", || is_reported(&cluster).then_some(()).ok_or(String::new()));
     assert!(started.elapsed() < Duration::from_secs(10));
 }
+
+#[test]
+fn purges_that_wait_for_room_in_the_log_are_reported_with_their_user() {
+    let cluster = small_cluster();
+    let mut client = purger(&cluster);
+    for number in 0..50 {
+        let [start, end] = ["a", "b"].map(|letter| format!("x{number}{}", letter.repeat(4_000)));
+        assert_eq!(client.insist(&["DELRANGE", &start, &end]), Reply::ok());
+    }
+    eventually("the router and a node report their backlogs", || {
+        let alerts: Vec<Value> = cluster.ask(&["alerts"])?;
+        let delays = || alerts.iter().filter(|it| it["kind"] == "records-delayed");
+        let names_user = delays().any(|it| it["detail"].as_str().unwrap().ends_with("are by purger"));
+        if names_user && delays().any(|it| it["culprit"] != ROUTER) {
+            Ok(())
+        } else {
+            Err(format!("{alerts:?}"))
+        }
+    });
+}
