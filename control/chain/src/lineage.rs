@@ -367,6 +367,15 @@ impl Lineage {
         })
     }
 
+    /// A member to which a later charter would give a replaced key that the newest charter no longer lists.
+    pub fn given_old_key<'a>(&self, next: &'a Charter) -> Option<&'a str> {
+        let is_listed =
+            |key| self.newest.members.iter().any(|it| it.key == key || it.former_keys.contains(&key));
+        let is_old =
+            |key| self.revoked.get(&key).is_some_and(|&revoked| revoked < next.number) && !is_listed(key);
+        next.serving().find(|(_, member)| is_old(member.key)).map(|(_, member)| &member.name[..])
+    }
+
     /// The keys that a member has had in force under the charter of this number or any later one.
     pub fn keys_since(&self, charter: u32, id: ProcessId) -> impl Iterator<Item = PublicKey> {
         let member = self.newest.member(id).into_iter();

@@ -13,6 +13,9 @@ pub const MAX_STEPS: Version = 8;
 pub const APPROVERS: usize = 4;
 /// Retired members count. The map keeps a counter for each pair of members, 32 MiB at this size.
 pub const MAX_MEMBERS: usize = 4_096;
+/// Once a charter lists this many former keys, a member need keep only its share of them. So there are never many more than
+/// twice as many, which is half of a block.
+pub const FORMER_KEYS: usize = 2 * MAX_MEMBERS;
 /// A member's site is found by looking through all of them.
 pub const MAX_SITES: usize = 16;
 pub const MAX_WEIGHT: u32 = 1_000_000;

@@ -7,7 +7,7 @@ use countersign_types::keys::{MAX_KEY_BYTES, group};
 use countersign_types::{Charter, Genesis, Limits, Member, Role, RulesVersion, Standing};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{APPROVERS, MAX_MEMBERS, MAX_SITES, MAX_WEIGHT};
+use crate::bounds::{APPROVERS, FORMER_KEYS, MAX_MEMBERS, MAX_SITES, MAX_WEIGHT};
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -139,12 +139,22 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     Ok(())
 }
 
+/// How many of its newest former keys a member of each role must still list in the next charter. A feeder's verify its archive
+/// and an approver's its votes, so those are kept for good.
+pub fn former_keys_kept(charter: &Charter) -> impl Fn(Role) -> usize + use<> {
+    let listed = charter.members.iter().map(|member| member.former_keys.len()).sum::<usize>();
+    let share = (charter.rules >= RulesVersion::V6 && listed >= FORMER_KEYS)
+        .then(|| FORMER_KEYS / charter.members.len());
+    move |role| share.filter(|_| !matches!(role, Role::Reader | Role::Approver)).unwrap_or(usize::MAX)
+}
+
 /// Checks `next` by itself, and that every id and old signature keeps the meaning it had under `current`.
 pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), CharterError> {
     next.rules.check_known()?;
     if next.rules < current.rules {
         return Err(CharterError::RulesLowered(current.rules));
     }
+    let kept = former_keys_kept(current);
     for (index, was) in current.members.iter().enumerate() {
         let name = || was.name.clone();
         let now = next.members.get(index).ok_or_else(|| CharterError::MemberDropped(name()))?;
@@ -154,8 +164,8 @@ pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), Charter
         if was.standing == Standing::Retired && now != was {
             return Err(CharterError::MemberUnretired(name()));
         }
-        let key_kept = now.key == was.key || now.former_keys.contains(&was.key);
-        if !key_kept || !was.former_keys.iter().all(|key| now.former_keys.contains(key)) {
+        let replaced = was.former_keys.iter().chain((now.key != was.key).then_some(&was.key));
+        if !replaced.rev().take(kept(was.role)).all(|key| now.former_keys.contains(key)) {
             return Err(CharterError::KeyForgotten(name()));
         }
     }

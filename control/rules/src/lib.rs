@@ -43,7 +43,9 @@ mod watch;
 mod whole;
 
 pub use blame::{reconsider, verdict_at_head};
-pub use charter::{CharterError, check_charter, check_genesis, check_name, check_succession, is_boundary};
+pub use charter::{
+    CharterError, check_charter, check_genesis, check_name, check_succession, former_keys_kept, is_boundary,
+};
 pub use edit::UndoLog;
 pub use entries::merges::{Hindrance, check_operator_merge, check_unpin};
 pub use entries::operators::{check_rebuild, check_waiver, first_id_after_epoch};

@@ -145,6 +145,11 @@ impl Proposal {
     /// Checks that it builds on the charters that are known to be in force. A signature may give the whole next charter,
     /// and a review shows only how that differs from the one in `base`.
     pub fn check_base(&self, base: &Ledger, known: &Lineage) -> Result<()> {
+        if let Some(name) =
+            self.decisions.iter().filter_map(charter_in).find_map(|next| known.given_old_key(next))
+        {
+            bail!("it gives {name} a key that was replaced long ago; make a new one with `key new`");
+        }
         let (line, drafted_on, today) = (base.lineage(), base.map().charter(), known.newest());
         known.check_line(line).context(RIVAL)?;
         rebase(&self.decisions, drafted_on, known)?;

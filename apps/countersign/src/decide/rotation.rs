@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::read_text;
-use countersign_rules::Map;
+use countersign_rules::{Map, former_keys_kept};
 use countersign_types::{Charter, Member, ProcessId, PublicKey, Role};
 
 use crate::upkeep::selection::serving;
@@ -53,8 +53,11 @@ pub fn steps(map: &Map, was: &Charter, wanted: &BTreeMap<ProcessId, Member>) -> 
     }
     let mut next = Charter::clone(was);
     let step = |index| {
+        let kept = former_keys_kept(&next);
         for id in by_role.values().filter_map(|groups| groups.values().nth(index)).flatten() {
-            next.members[usize::from(id.0)] = wanted[id].clone();
+            let mut member = wanted[id].clone();
+            member.former_keys.drain(..member.former_keys.len().saturating_sub(kept(member.role)));
+            next.members[usize::from(id.0)] = member;
         }
         next.number += 1;
         next.clone()

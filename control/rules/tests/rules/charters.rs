@@ -1,4 +1,5 @@
 use countersign_rules::CharterError::{self, *};
+use countersign_rules::bounds::FORMER_KEYS;
 use countersign_rules::{check_genesis, check_succession};
 use countersign_testbed::{genesis, key, member};
 use countersign_types::{Charter, Genesis, ProcessId, Role, RulesVersion, Standing};
@@ -93,4 +94,21 @@ fn only_a_router_can_be_let_purge_and_only_under_the_third_rules() {
     assert_eq!(fault(|c| c.purgers = [ProcessId(0)].into()), NotARouter("n0".into()));
     let too_early = |c: &mut Charter| (c.rules, c.purgers) = (RulesVersion::V2, [ProcessId(0)].into());
     assert_eq!(fault(too_early), BeyondRules(RulesVersion::V2));
+}
+
+#[test]
+fn a_crowded_charter_may_drop_its_members_oldest_keys() {
+    let follows = |rules, count: usize, at: usize, dropped: std::ops::Range<usize>| {
+        let mut current = Charter { rules, ..genesis(3, 3, 1).charter };
+        current.members[at].former_keys =
+            (0..count).map(|number| key(&number.to_string()).public()).collect();
+        let mut next = current.clone();
+        next.members[at].former_keys.drain(dropped);
+        check_succession(&current, &next).is_ok()
+    };
+    let (newest, all, spare) = (RulesVersion::NEWEST, FORMER_KEYS, FORMER_KEYS - FORMER_KEYS / 9);
+    assert!(follows(newest, all, 0, 0..spare));
+    assert!(!follows(newest, all, 0, 0..spare + 1) && !follows(newest, all, 0, all - 1..all));
+    assert!(!follows(newest, all - 1, 0, 0..1) && !follows(newest, all, 3, 0..1));
+    assert!(!follows(RulesVersion::V5, all, 0, 0..1));
 }
