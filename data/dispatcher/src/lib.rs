@@ -3,6 +3,7 @@
 //! Whatever serves clients hosts one [`Dispatcher`]: it submits commands, runs the dispatcher as a [`Machine`], and
 //! collects results. A command for one range passes straight through to the router.
 
+mod date;
 mod repeats;
 mod wide;
 
@@ -18,9 +19,10 @@ use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
-    Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
+    Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
 };
 
+use date::Date;
 use repeats::{Repeats, Verdict};
 use wide::{Submitted, Turn, WideWrites};
 
@@ -43,6 +45,9 @@ pub struct Dispatcher {
     transactions: Transactions,
     wide: WideWrites,
     repeats: Repeats,
+    date: Date,
+    /// The nodes that are to be asked for theirs.
+    dating: Vec<ProcessId>,
     /// Callers' results that were taken from the router in order to reach the drivers'.
     done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
 }
@@ -59,6 +64,8 @@ impl Dispatcher {
             transactions,
             wide: WideWrites::default(),
             repeats: Repeats::default(),
+            date: Date::default(),
+            dating: Vec::new(),
             done: VecDeque::new(),
         }
     }
@@ -121,6 +128,11 @@ impl Dispatcher {
 
     fn drive(&mut self, now: Now, Submitted { tag, command, is_batch, since_ms, patience_ms }: Submitted) {
         let caller = (tag, patience_ms - now.steady_ms.saturating_sub(since_ms));
+        if self.date.is_due(now) && Steps(&mut self.router).may_lock() {
+            let map = self.router.log().map();
+            self.dating = map.voters(map.route(command.route())).iter().map(|seat| seat.node).collect();
+        }
+        self.transactions.date_error_ms = now.unix_ms.wrapping_sub(self.date.unix_ms(now)) as i64;
         match is_batch {
             true => self.transactions.submit_batch(&mut Steps(&mut self.router), now, caller, command),
             false => self.transactions.submit(&mut Steps(&mut self.router), now, caller, command),
@@ -211,7 +223,8 @@ impl Dispatcher {
             TransactionMessage::InTheWay(hints) => {
                 hints.into_iter().for_each(|hint| driver.handle_in_the_way(steps, now, hint))
             }
-            TransactionMessage::Alive => {}
+            TransactionMessage::Date { asked_ms, unix_ms } => self.date.note(now, from.id, asked_ms, unix_ms),
+            TransactionMessage::Alive | TransactionMessage::AskDate(_) => {}
         }
     }
 }
@@ -275,6 +288,7 @@ impl Machine for Dispatcher {
     /// A transaction takes its next step in the turn in which the last has ended, whenever its host collects results.
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.give_turns(now);
+        self.dating.drain(..).for_each(|node| out.send(node, TransactionMessage::AskDate(now.steady_ms)));
         if !self.transactions.is_idle() {
             while let Some(result) = self.poll_router(now) {
                 self.done.push_back(result);

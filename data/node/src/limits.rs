@@ -517,6 +517,8 @@ pub const SHOWN_ENTRIES: usize = 1024;
 /// A command waits at most this long for a lock before its router is told to send it again. A router that hears nothing
 /// for 500 ms looks for another leader, and holds up the range's other commands meanwhile.
 pub const LOCK_WAIT_MS: Millis = 300;
+/// A command of one tag then keeps its turn for this long, which is a round trip to the most distant router.
+pub const RESERVED_MS: Millis = 500;
 /// A row of a lock goes to the store if it outlasts this many later ones. A node with only so few locked tags saves nothing
 /// by waiting, and stores each at once.
 pub const UNSTORED_LOCKS: usize = 8192;

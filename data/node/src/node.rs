@@ -75,6 +75,9 @@ impl Machine for Node {
         }
         match (role, message) {
             (Role::Router, Message::Transaction(TransactionMessage::Alive)) => {}
+            (Role::Router, Message::Transaction(TransactionMessage::AskDate(asked_ms))) => {
+                services.outgoing.out.send(from, TransactionMessage::Date { asked_ms, unix_ms: now.unix_ms })
+            }
             (_, Message::Client(ClientMessage::Requests { .. } | ClientMessage::Writes { .. }))
                 if env.peers.is_out_of_touch => {}
             (

@@ -98,6 +98,8 @@ enum Request {
 
 #[derive(Default)]
 pub struct Driver {
+    /// How far its host's date is ahead of the cluster's.
+    pub date_error_ms: i64,
     id: u64,
     last_number: u64,
     last_since: Since,
@@ -158,8 +160,10 @@ impl Driver {
         if self.driven.len() + self.lines.waiting + self.readings.len() >= MAX_TRANSACTIONS {
             return self.done.push_back((tag, Err(Failure::Overloaded)));
         }
-        // A range's word can push numbers far ahead. An age that followed would lose every conflict.
-        self.last_since = (self.last_since + 1).max(now.unix_ms.saturating_mul(1_000));
+        // An age that followed the numbers, or kept a date that was once wrong, would lose every conflict.
+        let since = now.unix_ms.saturating_sub_signed(self.date_error_ms).saturating_mul(1_000);
+        let is_in_order = (since..since.saturating_add(MOST_AGES_AHEAD)).contains(&self.last_since);
+        self.last_since = if is_in_order { self.last_since + 1 } else { since };
         let ops = if let Command::Atomic { ops, .. } = &command { Some(ops.len()) } else { None };
         let deadline_ms = now.steady_ms.saturating_add(patience_ms);
         let client = Client { tag, ops, since: self.last_since, deadline_ms, patience_ms, is_batch };
@@ -310,7 +314,9 @@ impl Driver {
             Some(Progress::Missed) => {
                 let progress = if !reading.client.has_time(now.steady_ms) {
                     reading.answer(Err(Failure::Contended))
-                } else if !reading.misses.is_multiple_of(READ_TRIES) {
+                } else if !reading.misses.is_multiple_of(READ_TRIES)
+                    && (reading.misses == 1 || reading.client.is_fresh(now.steady_ms) || !ranges.may_lock())
+                {
                     reading.begin()
                 } else if ranges.may_lock() {
                     let Reading { client, command, .. } = self.readings.remove(place);

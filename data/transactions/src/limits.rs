@@ -33,8 +33,8 @@ pub const TOGETHER: [usize; 3] = [countersign_kv::locks::MAX_TAGS, 4_900, 1 << 2
 /// A command within this size names at most 2,048 keys.
 pub const SMALL_COMMAND_BYTES: usize = 64 << 10;
 
-/// A read that has found its keys changed this many times takes locks. Two of its tags are then busy at once. A reader's
-/// key cannot lock, and has as many tries again after each review.
+/// A read that has found its keys changed this many times takes locks, or sooner if its tries are slow. Two of its tags are then
+/// busy at once. A reader's key cannot lock, and has as many tries again after each review.
 pub const READ_TRIES: u32 = 16;
 
 /// Finished transactions are gathered for this long, so that a busy home logs one `Forget` for many. A snapshot waits
@@ -64,5 +64,7 @@ pub const JOINING_TAGS: usize = 2;
 /// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
+/// Commands of one millisecond get ages a microsecond apart, which may run ahead of the date by this many.
+pub const MOST_AGES_AHEAD: u64 = MAX_TRANSACTIONS as u64;
 /// An unknown outcome that no one has asked about for so many reviews is forgotten. That is no time, since a router may be paused.
 pub const DOUBT_KEPT_REVIEWS: u32 = 500;

@@ -252,3 +252,19 @@ fn a_command_that_has_run_with_others_does_not_get_the_refusal_of_their_home() {
     let failures = Vec::from_iter(std::iter::from_fn(|| rig.driver.poll_done()).map(|(_, it)| it.err()));
     assert_eq!(failures, [Some(Failure::TagFull), Some(Failure::TagFull), None]);
 }
+
+#[test]
+fn a_date_that_was_once_ahead_makes_no_later_command_younger() {
+    let mut rig = Rig::default();
+    let set = Write::SetMany { pairs: ["a", "z"].map(|key| (key.into(), "1".into())).into() };
+    rig.driver.submit(
+        &mut rig.asked,
+        Now { unix_ms: 3_600_000, ..NOW },
+        (0, PATIENCE_MS),
+        Command::One(set.into()),
+    );
+    rig.set(&["b", "z"]);
+    assert!(
+        matches!(rig.asked.0.last(), Some((_, TagStep { ask: Ask::Lock(lock), .. })) if lock.since == 5_000)
+    );
+}

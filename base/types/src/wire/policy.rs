@@ -164,6 +164,8 @@ kinds! {
     Transaction::Old:     NODE        => &[Router],   LONG;
     Transaction::InTheWay: NODE       => &[Router],   LONG;
     Transaction::Alive:   &[Router]   => NODE,        SMALL;
+    Transaction::AskDate: &[Router]   => NODE,        SMALL;
+    Transaction::Date:    NODE        => &[Router],   SMALL;
 
     Feed::Close:          &[Reader]   => NODE,        LONG;
     Feed::Closed:         NODE        => &[Reader],   BATCH;

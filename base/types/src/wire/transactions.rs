@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Bytes;
 use crate::transaction::Name;
+use crate::{Bytes, Millis};
 
 /// The most hints in one message. With the longest keys they take 2 MiB.
 pub const MAX_HINTS: usize = 256;
@@ -19,6 +19,12 @@ pub enum TransactionMessage {
     InTheWay(Vec<Hint>),
     /// The router is there to take hints.
     Alive,
+    /// Asks for the node's date, by which the router ages its transactions. It gives the time by its own steady clock.
+    AskDate(Millis),
+    Date {
+        asked_ms: Millis,
+        unix_ms: Millis,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,7 +5,8 @@
 //! - No new lock passes an older command that waits for the same row.
 //! - A transaction that is [`PATIENCE_FOR_YOUNGER_MS`] old has its router resolve the younger ones in its way.
 //!
-//! A command of one tag holds no locks, so it goes before all transactions, and has none resolved.
+//! A command of one tag holds no locks, so it goes before all transactions, and has none resolved. If it is sent back to its
+//! router, its rows stay reserved until it comes again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Excluded, Unbounded};
@@ -14,7 +15,7 @@ use countersign_kv::locks::rows::{self, Holder, Subject, lock_key};
 use countersign_kv::locks::{awaited_span, tag_of, wanted_by};
 use countersign_types::command::Command;
 use countersign_types::disk::{DiskError, Rows, Space};
-use countersign_types::transaction::{Ask, Lock};
+use countersign_types::transaction::{Ask, Lock, Since};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
 use countersign_types::{Bytes, Millis, RangeId, Span, codec, keys};
 
@@ -39,6 +40,10 @@ pub struct Waiting {
     spans: BTreeMap<Place, Span>,
     /// The locks whose waiters are to be tried again, and how far that has come.
     woken: BTreeMap<Bytes, Bound<Place>>,
+    /// Each with the time at which that ends.
+    reserved: BTreeMap<Bytes, Millis>,
+    /// The age of the youngest transaction that has lately asked for a lock, and when it did.
+    youngest: (Since, Millis),
     arrivals: u64,
     reviewed_ms: Millis,
     pub bytes: usize,
@@ -57,7 +62,7 @@ pub struct Trial {
 impl Waiting {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.waiters.is_empty()
+        self.waiters.is_empty() && self.reserved.is_empty()
     }
 
     pub fn len(&self) -> usize {
@@ -68,15 +73,42 @@ impl Waiting {
         !self.woken.is_empty()
     }
 
+    /// Sees each call before it runs, and says whether it must let an older command go first.
+    #[inline]
+    pub fn must_yield(&mut self, call: &Call, executor: &mut Executor) -> Result<bool, DiskError> {
+        let now_ms = executor.env.clock.steady_ms;
+        let Some((since, _)) = call.command.seniority() else {
+            if !self.reserved.is_empty() {
+                locks_of(&call.command).into_iter().for_each(|lock| self.end_reservation(lock));
+            }
+            return Ok(false);
+        };
+        if since > self.youngest.0 || now_ms >= self.youngest.1 + LOCK_WAIT_MS {
+            self.youngest = (since, now_ms);
+        }
+        // Those in the queue may be waiting for the very lock that a repeat was granted before.
+        Ok(!self.is_empty()
+            && self.is_behind_older(call)
+            && !is_granted(&call.command, &mut *executor.services.store)?)
+    }
+
+    fn end_reservation(&mut self, lock: Bytes) {
+        if self.reserved.remove(&lock).is_some() {
+            self.wake(lock);
+        }
+    }
+
     /// Whether the call would take a lock that an older command waits for.
-    pub fn is_behind_older(&self, call: &Call) -> bool {
+    fn is_behind_older(&self, call: &Call) -> bool {
         let Command::Across(step) = &call.command else { return false };
         let Ask::Lock(Lock { since, name, wants, .. }) = &step.ask else { return false };
         let place = call.place.as_deref().copied();
         let place =
             place.unwrap_or(Place { since: *since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
-        let is_awaited =
-            |lock: &[u8]| self.by_lock.get(lock).is_some_and(|places| places.first() < Some(&place));
+        let is_awaited = |lock: &[u8]| {
+            self.reserved.contains_key(lock)
+                || self.by_lock.get(lock).is_some_and(|places| places.first() < Some(&place))
+        };
         let tag = keys::span_of_group(&step.tag);
         wants.iter().any(|want| is_awaited(&lock_key(want.space, &want.key)))
             || self.spans.range(..place).any(|(_, span)| span.overlaps(&tag))
@@ -98,11 +130,9 @@ impl Waiting {
             _ => executor.replicas.state(range).and_then(|copy| awaited_span(command, &copy.shape().span)),
         };
         // Transactions that are under way may need more locks in the span before they can free it.
-        let plain_since = if span.is_some() { now.unix_ms.saturating_mul(1_000) } else { 0 };
+        let plain_since = if span.is_some() { self.youngest.0.saturating_add(1) } else { 0 };
         let (since, driver) = command.seniority().unwrap_or((plain_since, 0));
-        let named =
-            wanted_by(command).iter().map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect();
-        let locks = if span.is_some() { Vec::from_iter(stopped_by.clone()) } else { named };
+        let locks = if span.is_some() { Vec::from_iter(stopped_by.clone()) } else { locks_of(command) };
         self.arrivals += 1;
         self.waits += u64::from(call.place.is_none());
         let new = Place { since, driver, arrival: self.arrivals, arrived_ms: now.steady_ms };
@@ -169,6 +199,10 @@ impl Waiting {
             return Ok(Vec::new());
         }
         self.reviewed_ms = now_ms;
+        let ended = self.reserved.iter().filter(|(_, until_ms)| now_ms >= **until_ms);
+        Vec::from_iter(ended.map(|(lock, _)| lock.clone()))
+            .into_iter()
+            .for_each(|lock| self.end_reservation(lock));
         for (&place, Waiter { range, call, .. }) in &self.waiters {
             let waited_ms = now_ms - place.arrived_ms;
             let is_led = executor
@@ -183,6 +217,9 @@ impl Waiting {
         }
         let leave = |(place, is_late)| {
             let (range, call, trial) = self.take(place, Bytes::new());
+            if is_late && !trial.had_span && call.command.seniority().is_none() {
+                self.reserved.extend(trial.locks.iter().map(|lock| (lock.clone(), now_ms + RESERVED_MS)));
+            }
             self.tried(trial);
             (range, call, is_late)
         };
@@ -206,6 +243,16 @@ impl Waiting {
         is_transaction(&&place)
             && waiter.locks.iter().any(|lock| self.by_lock[lock].iter().find(is_transaction) == Some(&place))
     }
+}
+
+fn locks_of(command: &Command) -> Vec<Bytes> {
+    wanted_by(command).iter().map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect()
+}
+
+fn is_granted(command: &Command, store: &mut dyn Rows) -> Result<bool, DiskError> {
+    let Command::Across(step) = command else { return Ok(false) };
+    let Ask::Lock(Lock { name, .. }) = step.ask else { return Ok(false) };
+    Ok(store.get(Space::Locks, &rows::holder_key(&step.tag, name))?.is_some())
 }
 
 fn may_hold_locks(command: &Command) -> bool {

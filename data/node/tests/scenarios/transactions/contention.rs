@@ -1,7 +1,8 @@
 //! Transactions that want the same keys.
 
-use countersign_types::Bytes;
 use countersign_types::command::Mark;
+use countersign_types::transaction::{Lock, Name, TagStep};
+use countersign_types::{Bytes, Span};
 
 use super::*;
 
@@ -176,4 +177,58 @@ fn a_crowd_of_every_kind_on_few_keys_all_gets_through_and_loses_no_money() {
     assert!(cluster.now_ms() - began_ms <= 500, "each deadlock has waited for a timer");
     assert!(retries(&mut cluster).iter().sum::<u64>() > 50);
     await_no_locks(&mut cluster);
+}
+
+fn shared_payment() -> Command {
+    atomic([ALICE, BANK].map(|key| Step { key: bytes(key), kind: StepKind::Add { delta: 1, floor: None } }))
+}
+
+#[test]
+fn a_repeat_of_a_granted_lock_does_not_wait_behind_the_reads_that_wait_for_it() {
+    let mut cluster = two_ranges(3);
+    let router = first_router(&cluster);
+    cluster.lose(move |sent| sent.to == router && matches!(sent.message, Message::Client(_)));
+    cluster.submit_command(0, pay("1", 30));
+    cluster.run(100);
+    cluster.heal();
+    for _ in 0..15 {
+        cluster.submit_command(1, get(ALICE));
+        cluster.run(100);
+    }
+    assert_eq!(cluster.poll_result(0), Some(balances([70, 130])));
+}
+
+#[test]
+fn a_read_keeps_its_turn_while_it_goes_back_to_its_router() {
+    let mut cluster = two_ranges(3);
+    let first = stop_at(&mut cluster, shared_payment(), is_finish);
+    assert_eq!(cluster.await_result(0), balances([]));
+    cluster.submit_command(1, get(ALICE));
+    cluster.run(100);
+    cluster.submit_command(0, shared_payment());
+    cluster.run(300);
+    cluster.deliver_again(&[first]);
+    cluster.run(40);
+    assert_eq!(cluster.poll_result(1), Some(found("101")));
+}
+
+#[test]
+fn no_later_lock_passes_a_listing_whatever_its_nodes_date() {
+    // By the node's date, these are decades old.
+    let lock = |since| {
+        let mut wants = countersign_kv::locks::wants(shared_payment().ops(), &[]);
+        wants.truncate(1);
+        let (name, home) = (Name { number: since, driver: 1 }, bytes("{zenith}"));
+        let lock =
+            Lock { name, since, home, wants, watches: Vec::new(), adds_nothing: false, is_only_one: true };
+        Command::Across(TagStep { tag: bytes("{alice}"), ask: Ask::Lock(lock) }.into())
+    };
+    let mut cluster = two_ranges(3);
+    cluster.ask(0, lock(1_000)).unwrap();
+    let span = Span::prefixed(b"{alice}");
+    cluster.submit_command(1, Command::Page { span, reverse: false, limit: 9, values: true });
+    cluster.run(40);
+    cluster.submit_command(0, lock(2_000));
+    cluster.run(40);
+    assert_eq!([0, 1].map(|router| cluster.poll_result(router)), [None, None]);
 }

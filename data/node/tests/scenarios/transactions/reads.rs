@@ -107,6 +107,17 @@ fn a_read_of_two_keys_that_never_stop_changing_takes_locks_and_is_whole() {
     assert_eq!((read, locked_reads(&mut cluster)), (shown([100 - paid, 100 + paid]), 1));
 }
 
+#[test]
+fn a_read_whose_tries_are_slow_takes_locks_in_time() {
+    let (mut cluster, mut paid) = (two_ranges(3), 0);
+    let read = audit_slowly(&mut cluster, |cluster, round| {
+        cluster.ask(0, pay(&round.to_string(), 1)).unwrap();
+        cluster.run(250);
+        paid += 1;
+    });
+    assert_eq!((read, locked_reads(&mut cluster)), (shown([100 - paid, 100 + paid]), 1));
+}
+
 /// What a follower would vouch for, whatever its leader claimed.
 fn opinion(cluster: &mut Cluster, follower: ProcessId, command: Command) -> Opinion {
     let (id, head) = (cluster.with_role(Role::Router)[1], cluster.router(1).chain().head());
