@@ -1,0 +1,19 @@
+# Which archive the nodes' records belong to
+
+> **The data path.** An archive that lacks what nodes have already released is not theirs, and its feeder refuses to go on.
+
+**Problem.** A spare with the wrong `--to` [took records from the real archive](../bugs/feed/second-archive-takes-records.md). A note in each feeder's folder guards only a feeder that has written before.
+
+| Option | Why, or why not |
+|---|---|
+| Only make sure that the real archive shows a gap | A slip would still cost every standby and restore |
+| Nodes keep records for every archive that they have seen | A slip of seconds costs six hours of records and alerts. Two archives give one id to different records |
+| Take over once the other archive has been quiet | A wrong spare would wait for the real feeder's next restart |
+| An id for the archive, in the charter | A stale mirror has the same id, and each move needs signatures |
+| **Compare the archive's last beat with what nodes have released** | Chosen. It covers a new place, a stale mirror and an abandoned archive, and needs no id |
+
+Each answer of a node says how far an archive has taken its records. A first feeder stops if at least two nodes, and most of those that know of an archive, are beyond its own. It learns that before it begins a beat, so it does not disturb the real one. This guards against slips only: a feeder's key can release records anyway.
+
+Operators override it with the very beat that the error names. An option that is left in a unit's file therefore does nothing the next time. Turning the feed off ends the claim too.
+
+**Limit.** An exact copy of the archive is as good as the original until either takes a beat. The other is then refused, and the winner is whole.
