@@ -88,8 +88,9 @@ impl View<'_> {
 
     pub fn status(&self, now: Now) -> Status {
         let (map, charter) = (self.chain.map(), self.chain.map().charter());
-        let others =
-            charter.serving().filter(|(_, m)| !matches!(m.role, Role::Node | Role::Observer | Role::Reader));
+        let others = charter.serving().filter(|(id, m)| {
+            !matches!(m.role, Role::Node | Role::Observer | Role::Reader) || charter.feeders.contains(id)
+        });
         let failing: Vec<_> =
             charter.with_role(Role::Router).flat_map(|id| self.routers.failing(now, id, map)).collect();
         let total = |figure: fn(&NodeWatch) -> u64| {

@@ -37,7 +37,8 @@ impl Router {
         let is_due = std::mem::replace(&mut self.outages.were_told, is_news)
             || is_news
             || self.chain.followed().is_some();
-        for approver in self.chain.charter().with_role(Role::Approver).filter(|_| may_speak && is_due) {
+        let is_watched = may_speak || self.serving.is_some();
+        for approver in self.chain.charter().with_role(Role::Approver).filter(|_| is_watched && is_due) {
             out.send(approver, HealthMessage::RouterReport(Box::new(report.clone())));
         }
     }

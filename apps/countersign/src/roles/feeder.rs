@@ -13,6 +13,7 @@ use countersign_gateway::users;
 use countersign_net::{descriptors, now};
 use countersign_resp::Service;
 use countersign_router::Router;
+use countersign_types::wire::routers::Serving;
 use countersign_types::{Charter, Machine, PublicKey, Role, feed};
 use signal_hook::consts::SIGHUP;
 use tokio::sync::watch;
@@ -98,7 +99,8 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         tell: Box::new(move |note| _ = (tell.send(note), waker.wake())),
     };
     crate::http::run(writer.check())?;
-    let server = serve(args, &streams, feeder.charter(), log)?;
+    let mut server = serve(args, &streams, feeder.charter(), log)?;
+    server.iter().for_each(|(_, serving)| feeder.router.set_serving(serving.clone()));
     let write =
         move || crate::http::run::<()>(async { writer.run().await }).expect("an event loop can be made");
     std::thread::Builder::new().name("archive".into()).spawn(write)?;
@@ -130,8 +132,9 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
             charter = feeder.charter().clone();
             trust_feeders(&streams, &feeders, &feeder);
         }
-        if let Some(server) = server.as_ref().filter(|_| reload_wanted.take()) {
-            reload(args, server);
+        if let Some((server, serving)) = server.as_mut().filter(|_| reload_wanted.take()) {
+            reload(args, server, serving);
+            feeder.router.set_serving(serving.clone());
         }
         if readiness.is_due() {
             own_charter.follow(feeder.router.chain());
@@ -180,29 +183,39 @@ fn serve(
     streams: &Arc<Streams>,
     charter: &Charter,
     log: Arc<Log>,
-) -> Result<Option<Arc<Server>>> {
+) -> Result<Option<(Arc<Server>, Serving)>> {
     let Some((address, users)) = args.listen.zip(args.users.as_ref()) else { return Ok(None) };
-    let mut service =
-        Service::new(users::load(users)?, u64::from_le_bytes(countersign_credentials::random()));
+    let users = users::load(users)?;
+    let users_digest = users::digest(&users);
+    let mut service = Service::new(users, u64::from_le_bytes(countersign_credentials::random()));
     service.access = AccessLog::new(log, false);
     let tls = args.tls.files().map(|files| files.load()).transpose()?;
+    let certificate_expires_unix_ms = tls.as_ref().map(|it| it.expires_unix_ms);
     let server =
         Server::start(address, streams.clone(), service, tls, descriptors::spare(charter, Role::Reader) / 2)?;
     tracing::info!(%address, "serving consumers");
-    Ok(Some(server))
+    Ok(Some((server, Serving { users_digest, certificate_expires_unix_ms, ..Serving::default() })))
 }
 
 /// Each file stands alone: a botched renewal must not keep a removed user in.
-fn reload(args: &Args, server: &Server) {
-    let users =
-        args.users.as_ref().map(|path| users::load(path).map(|users| server.service().set_users(users)));
+fn reload(args: &Args, server: &Server, serving: &mut Serving) {
+    let set_users = |users: Vec<_>| {
+        serving.users_digest = users::digest(&users);
+        server.service().set_users(users)
+    };
+    let users = args.users.as_ref().map(|path| users::load(path).map(set_users));
     let in_force = server.tls().clone();
     let tls =
         args.tls.files().map(|files| files.renew(in_force.as_ref()).map(|tls| *server.tls() = Some(tls)));
+    serving.certificate_expires_unix_ms = server.tls().as_ref().map(|it| it.expires_unix_ms);
+    serving.reload_failures.clear();
     for (what, result) in [("users file", users), ("certificate", tls)] {
         match result {
             Some(Ok(())) => tracing::info!("read its {what} again"),
-            Some(Err(error)) => tracing::error!(%error, "the old {what} stays in force"),
+            Some(Err(error)) => {
+                tracing::error!(%error, "the old {what} stays in force");
+                serving.reload_failures.push(format!("The old {what} stays in force: {error}"));
+            }
             None => {}
         }
     }

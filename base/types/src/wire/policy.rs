@@ -46,8 +46,8 @@ const BLOCK: Size = Size { bytes: 1152 << 10, memory_bytes: 256 << 10 };
 const LONG: Size = Size { bytes: 4224 << 10, memory_bytes: 8 << 20 };
 /// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
 const BATCH: Size = Size { bytes: 20 << 20, memory_bytes: 0 };
-/// A page of the feed, which ends in the largest entry's records, with a list of the node's ranges.
-const PAGE: Size = Size { bytes: MAX_MESSAGE_BYTES, ..BATCH };
+/// A page of the feed, which ends in the largest entry's records, with a list of the node's ranges. Its last key is decoded at once.
+const PAGE: Size = Size { bytes: MAX_MESSAGE_BYTES, ..SMALL };
 /// The largest settlement.
 const RULINGS: Size =
     Size { bytes: crate::dispute::MAX_SETTLEMENT_BYTES + SMALL.bytes, memory_bytes: 256 << 10 };
@@ -107,7 +107,7 @@ kinds! {
     Health::Heartbeat:    NODE        => APPROVER,    MEDIUM;
     Health::HeartbeatAck: APPROVER    => NODE,        SMALL;
     Health::Unreached:    DATA_PATH   => NODE,        SMALL;
-    Health::RouterReport: &[Router]   => APPROVER,    SMALL;
+    Health::RouterReport: CLIENTS     => APPROVER,    SMALL;
     Health::KeyCount:     APPROVER    => CLIENTS,     SMALL;
     Health::Witnessed:    LISTENERS   => NODE,        SMALL;
     Health::NewStart:     NODE        => LISTENERS,   SMALL;
