@@ -14,4 +14,6 @@
 
 **Cost.** Each step that frees locks looks them up once more, in memory.
 
-**Left.** The ruling is recorded at once, as before, if the lock's own row is disputed too, or the range has logged no write since the upgrade. The feed does not show what a ruling on a holder or an outcome does to its transaction.
+**What failed.** My first fix left a lock alone if the same settlement ruled on it. The simulator's [stricter checks](../checks/one-gap-blinds-feed-checks.md) found that within 120 seeds.
+
+**Left.** If the lock's own row stays disputed, the ruling is recorded at once, and put right only when the lock is settled and freed. A range that has logged no write since the upgrade does as before. The feed does not show what a ruling on a holder or an outcome does to its transaction.

@@ -10,20 +10,22 @@ use countersign_types::disk::{DiskError, Rows, Space};
 use super::rows::{Held, Subject, lock_key, subject};
 use crate::taping;
 
-/// The lock to store with this ruling, if its record must wait.
-pub fn put_off(ruling: &Effect, rows: &mut dyn Rows) -> Result<Option<Effect>, DiskError> {
-    if !matches!(ruling.space, Space::Data | Space::Once) {
-        return Ok(None);
-    }
-    let lock = lock_key(ruling.space, &ruling.key);
-    let holders = match rows.get(Space::Locks, &lock)?.map(|it| Held::decode(&it)) {
+/// The lock to store once all of a settlement's rulings are, if this one is about a row that holders may change, or about
+/// its lock. A lock that is disputed cannot be marked before its own ruling.
+pub fn marked_lock(ruling: &Effect, rows: &mut dyn Rows) -> Result<Option<Effect>, DiskError> {
+    let key = match ruling.space {
+        Space::Data | Space::Once => lock_key(ruling.space, &ruling.key)[..].into(),
+        Space::Locks if let Some(Subject::Lock(..)) = subject(&ruling.key) => ruling.key.clone(),
+        _ => return Ok(None),
+    };
+    let holders = match rows.get(Space::Locks, &key)?.map(|it| Held::decode(&it)) {
         None | Some(Held::Read { .. }) => return Ok(None),
         Some(Held::Write) => 1,
         Some(Held::Add(open)) => open.holders,
         Some(Held::Ruled { holders }) => holders,
     };
     let value = Some(codec::encode(&Held::Ruled { holders }).into());
-    Ok(Some(Effect { space: Space::Locks, key: lock[..].into(), value }))
+    Ok(Some(Effect { space: Space::Locks, key, value }))
 }
 
 /// Records the rulings whose locks these effects end. It reads the same whether or not the node keeps records.

@@ -96,15 +96,16 @@ impl Scrubbing<'_> {
             key,
             value,
         }));
-        let (mut recorded, mut locks) = (Vec::new(), Vec::new());
+        rows.iter()
+            .for_each(|row| changes::store(Change::Ruling(row.clone()), &mut copy.summary, turn.store));
+        let mut recorded = Vec::new();
         for row in &rows {
             let is_agreed = |lock: &Effect| {
-                let open = copy.summary.disputes.iter().map(|it| (it.row.space, &it.row.key));
-                !open.chain(rows.iter().map(|it| (it.space, &it.key))).any(|it| it == (lock.space, &lock.key))
+                copy.summary.disputes.iter().all(|it| (it.row.space, &it.row.key) != (lock.space, &lock.key))
             };
-            let lock = kv::locks::rulings::put_off(row, turn.store).expect("locks are in memory");
+            let lock = kv::locks::rulings::marked_lock(row, turn.store).expect("locks are in memory");
             match lock.filter(|it| copy.summary.meaning > kv::FIRST_MEANING && is_agreed(it)) {
-                Some(lock) => locks.push(lock),
+                Some(lock) => changes::store(Change::Ruling(lock), &mut copy.summary, turn.store),
                 None => recorded.push(row.clone()),
             }
         }
@@ -120,9 +121,6 @@ impl Scrubbing<'_> {
                 turn.store,
                 turn.env,
             );
-        }
-        for row in rows.into_iter().chain(locks) {
-            changes::store(Change::Ruling(row), &mut copy.summary, turn.store);
         }
         turn.out.need(Duty::Tick);
         if let Some(leader) = leader {

@@ -85,6 +85,14 @@ fn name(command: &Command) -> Option<(Name, &Op)> {
     }
 }
 
+fn named_by(record: &Record) -> Option<Name> {
+    record.changes.iter().find_map(|change| match change {
+        Change::Set { key, value } if key.ends_with(b"register") => Some((key.clone(), value.clone())),
+        Change::Once { group, id, kept: Some(_) } => Some((once::key(group, id), Bytes::new())),
+        _ => None,
+    })
+}
+
 fn rows_of(op: &Op) -> impl Iterator<Item = Row> {
     op.keys().map(|key| (Space::Data, key.clone())).chain(once::key_of(op).map(|id| (Space::Once, id)))
 }
@@ -197,12 +205,7 @@ impl Feed {
 
     fn check_record(&mut self, beat: Beat, record: &Record) -> Verdict {
         self.records += 1;
-        let name = record.changes.iter().find_map(|change| match change {
-            Change::Set { key, value } if key.ends_with(b"register") => Some((key.clone(), value.clone())),
-            Change::Once { group, id, .. } => Some((once::key(group, id), Bytes::new())),
-            _ => None,
-        });
-        if let Some(name) = name {
+        if let Some(name) = named_by(record) {
             let sent = self.sent.get_mut(&name).ok_or("no client sent it")?;
             let (named, is_sure) =
                 (rows_of(&sent.op), rows_of(&sent.op).all(|it| !self.unsure.contains_key(&it)));
@@ -346,7 +349,10 @@ impl World<'_> {
         }
         for record in records {
             self.trace(format_args!("feed: beat {beat} has {record:?}"));
-            let checked = match record.changes.iter().all(|change| self.is_ruling(change)) {
+            // Operators sign the values that a command has left, so its record may look like theirs.
+            let sent = named_by(record).and_then(|name| self.archive.checks.sent.get(&name));
+            let is_awaited = sent.is_some_and(|it| it.recorded.is_none() && !it.may_be_lost);
+            let checked = match !is_awaited && record.changes.iter().all(|change| self.is_ruling(change)) {
                 true => record.changes.iter().try_for_each(|it| self.archive.checks.apply(beat, it)),
                 false => self.archive.checks.check_record(beat, record),
             };
