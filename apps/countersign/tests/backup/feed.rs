@@ -225,6 +225,29 @@ fn a_feeder_begins_no_second_archive_by_a_slip_and_health_says_that_the_feed_lag
     wait_for_health(&cluster, "feed-behind", false);
 }
 
+#[test]
+fn nodes_are_not_retired_before_their_records_are_archived() {
+    let mut cluster = cluster(2, &["--feeders=1"]);
+    Consumer::new(&cluster).catch_up();
+    cluster.terminate(&["feeder1"]);
+    cluster.enact("drain n1");
+    let refusal = countersign_testkit::eventually("it is drained", || match cluster.try_enact("retire n1") {
+        Err(refusal) if !refusal.contains("feed-gap") => Err(refusal),
+        outcome => Ok(outcome),
+    });
+    assert!(refusal.is_err());
+    cluster.restart(&["feeder1"]);
+    assert_done(cluster.run(&["submit", text(&cluster.dir().join("../retire-n1"))]));
+}
+
+#[test]
+fn health_watches_a_feeders_users_as_it_does_a_routers() {
+    let cluster = cluster(1, &["--feeders=1"]);
+    Consumer::new(&cluster).catch_up();
+    crate::log_in(&cluster, "later", &[]);
+    wait_for_health(&cluster, "users-differ", true);
+}
+
 /// Moves the feed of a new cluster to this place in a bucket, encrypted, and checks it and a restore after `meanwhile`.
 fn feed_through_bucket(
     place: &str,

@@ -157,6 +157,7 @@ fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
     let beyond = refusal.rsplit(' ').next().unwrap();
     assert!(matches!(call(&mut reader, &format!("XREAD STREAMS feed: {beyond}")), Reply::Array(_)));
     assert_refused(on_archive(&source, "verify", &[]), "gap");
+    crate::restores::wait_for_health(&source, "feed-gap", true);
     let options = [&feed, &signer, "--until=end", "--under=old/"];
     assert_fails(restore(&source, &source.scratch().join("backup"), &options), "has a gap");
     assert_fails(standby.ask(&["standby", "follow", &feed, &signer]), "has a gap");

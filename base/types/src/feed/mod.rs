@@ -198,3 +198,9 @@ impl Share {
                 == u64::from(self.index)
     }
 }
+
+#[test]
+fn two_clusters_count_their_beats_years_apart() {
+    let [one, other] = ["one", "other"].map(|it| first_beat(&ClusterId::of("test", &it)));
+    assert!(one.abs_diff(other) > 1 << 30 && one.max(other) + (1 << 31) < last_beat(0));
+}

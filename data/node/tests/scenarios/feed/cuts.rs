@@ -272,3 +272,13 @@ fn one_copy_cannot_deny_a_record_while_the_third_is_slow() {
     fed.twist = Box::new(hiding(liar));
     assert_eq!(fed.whole(), ["k=k"]);
 }
+
+#[test]
+#[should_panic(expected = "they changed places")]
+fn known_issue_unrelated_writes_through_two_routers_keep_their_order() {
+    let mut fed = Fed::new(3, 2);
+    for (router, key) in [(0, "z"), (1, "a")] {
+        fed.ask(router, countersign_types::command::Command::One(records::set(key, "1"))).unwrap();
+    }
+    assert_eq!(fed.whole(), ["z=1", "a=1"], "they changed places");
+}

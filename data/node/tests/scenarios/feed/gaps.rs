@@ -3,6 +3,7 @@
 use countersign_types::feed::GapReason;
 use countersign_types::report::Kind;
 use countersign_types::wire::feed::FeedMessage;
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Message, Span};
 
 use super::*;
@@ -310,4 +311,41 @@ fn the_wait_for_one_gap_does_not_make_the_next() {
     fed.feed_for(1_000);
     fed.write("k");
     assert_eq!((fed.catch_up(), fed.gaps.len()), (vec!["k=k".into()], 1));
+}
+
+#[test]
+fn the_lag_is_the_age_of_the_last_archived_beat_even_after_a_restart() {
+    let mut fed = Fed::new(3, 1);
+    let ([node, ..], lag_ms) = (fed.voters(), std::rc::Rc::new(std::cell::Cell::new(None)));
+    let noted = lag_ms.clone();
+    fed.lose(move |sent| {
+        if let Message::Health(HealthMessage::Heartbeat(it)) = &sent.message
+            && sent.from.id == node
+        {
+            noted.set(it.stats.feed_lag_ms);
+        }
+        false
+    });
+    fed.feed_for(3_000);
+    fed.write("k");
+    fed.twist = Box::new(|sent| {
+        Some(sent).filter(|it| !matches!(it.message, Message::Feed(FeedMessage::Rows { .. })))
+    });
+    fed.feed_for(20_000);
+    // The archive takes one of the beats that have queued.
+    let next = fed.last.as_ref().unwrap().beat + 1;
+    fed.twist = Box::new(move |mut sent| {
+        if let Message::Feed(FeedMessage::Close(close)) = &mut sent.message {
+            (close.release, close.archived) = (close.release.min(next), close.archived.min(next));
+        }
+        Some(sent)
+    });
+    fed.feed_for(10_000);
+    assert!(lag_ms.get() > Some(28_000), "{lag_ms:?}");
+    fed.restart(node);
+    fed.run(5_000);
+    assert!(lag_ms.get() > Some(33_000), "{lag_ms:?}");
+    fed.twist = Box::new(Some);
+    fed.feed_for(5_000);
+    assert!(lag_ms.get().is_some_and(|it| it < 1_000), "{lag_ms:?}");
 }
