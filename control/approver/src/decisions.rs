@@ -90,13 +90,15 @@ impl Decisions {
         let mut recent = charter.number.saturating_sub(RECENT_CHARTERS)..charter.number;
         let is_withdrawn =
             || recent.clone().any(|it| was_endorsed(&entry, map.cluster(), &lineage.as_of(it)));
+        let names_base =
+            matches!(entry, Entry::Waiver(_) | Entry::Split(_) | Entry::Merge(_) | Entry::Unpin(_));
         let kind = match refusal.kind() {
             Kind::Unendorsed if is_withdrawn() => Some(Kind::LateDecision),
-            Kind::Unendorsed if are_signers_of(charter) => Some(Kind::Unendorsed),
-            Kind::Unendorsed if recent.any(|it| are_signers_of(&lineage.as_of(it))) => {
+            Kind::Unendorsed if !names_base && are_signers_of(charter) => Some(Kind::Unendorsed),
+            Kind::Unendorsed if !names_base && recent.any(|it| are_signers_of(&lineage.as_of(it))) => {
                 Some(Kind::LateDecision)
             }
-            // Its signers may have become operators in a block that is not here yet.
+            // Its base, or its signers as operators, may be in a block that is not here yet.
             Kind::Unendorsed => {
                 let next = Claim::Charter(charter.number.saturating_add(1));
                 chain.refuse(

@@ -10,6 +10,8 @@
 
 **Options.** Binding them to one exact charter, like a rebuild, is simpler, but any unrelated change would void them. A check in `submit` alone would not stop another program.
 
+**The fix caused a false alarm,** which the simulator found. An approver that lacked the newest amendment could not verify a decision that was based on it, and accused the observer. It now waits to see whether that charter comes, which delays the report of a forged one by some seconds.
+
 **Cost.** To find a decision's base, a process may verify its first signature up to 32 times. A vouch is signed whole, so a settlement that was drafted before one must be drafted again.
 
 **What is left.** Followers must accept a settlement under any charter, since it may have been committed before the amendment. So a lying leader who has the file can still log it while the dispute is open.

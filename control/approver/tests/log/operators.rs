@@ -99,3 +99,21 @@ fn a_new_approver_replays_the_log_and_votes() {
     cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
     cluster.assert_no_accusation();
 }
+
+#[test]
+fn a_decision_on_a_charter_that_is_not_here_yet_is_reported_only_if_that_never_comes() {
+    for comes in [true, false] {
+        let mut cluster = Cluster::running(1);
+        let (amendment, ranges) = (cluster.keys.amendment(|_| {}), Vec::from_iter(cluster.map().ranges()));
+        cluster.submit(&Entry::Unpin(
+            cluster.keys.decision(&amendment.value, countersign_rules::Unpin { ranges }),
+        ));
+        if comes {
+            cluster.submit(&Entry::Amendment(amendment));
+            cluster.run(10_000);
+            assert_eq!(cluster.alerts(), []);
+        } else {
+            cluster.within(10_000, "alert", |it| it.alert(Kind::Unendorsed, Some("w")).is_some());
+        }
+    }
+}
