@@ -407,6 +407,10 @@ pub const REST_PER_PAUSE: Millis = 4;
 pub const PAST_SPACING_MS: Millis = 2_000;
 /// Snapshots are dropped once a disk's free space is less than this part of what it stores.
 pub const SNAPSHOT_FREE_SHARE: u64 = 16;
+/// While disks are nearly full, transactions across tags may hold or log this part of the leader's free space.
+pub const FULL_DISK_LOCKS_PART: u64 = 32;
+/// A few short keys always fit. And the leader's own disk may be the one that is not full.
+pub const FULL_DISK_LOCK_BYTES: std::ops::RangeInclusive<u64> = 16 << 10..=16 << 20;
 /// A range's ids are looked at this often in their life, so an id outlives its time by about this part of it.
 pub const EXPIRY_PASSES_PER_LIFE: Millis = 16;
 /// So many passes in a row may end at a cut-off. A restored id may wait as many for its date, and is kept that much longer.

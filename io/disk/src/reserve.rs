@@ -66,6 +66,8 @@ pub struct Reserve {
     blocked: AtomicU64,
     free_bytes: AtomicU64,
     room_bytes: AtomicU64,
+    /// The free space beyond the margin.
+    pub spare_bytes: Arc<AtomicU64>,
     /// The log holds space that only a checkpoint lets it give back.
     pub is_log_long: AtomicBool,
 }
@@ -81,6 +83,7 @@ impl Reserve {
             blocked: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
             room_bytes: AtomicU64::new(u64::MAX),
+            spare_bytes: Arc::default(),
             is_log_long: AtomicBool::new(false),
         }
     }
@@ -134,6 +137,7 @@ impl Reserve {
         }
         self.free_bytes.store(free, Ordering::Relaxed);
         self.room_bytes.store(free.max(margin), Ordering::Relaxed);
+        self.spare_bytes.store(free.saturating_sub(margin), Ordering::Relaxed);
         let low = free < margin
             || self.blocked.load(Ordering::Relaxed) > 0
             || faults::is_set(&self.disk.dir, faults::NEARLY_FULL);

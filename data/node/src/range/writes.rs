@@ -6,7 +6,7 @@ use countersign_types::command::{Command, Effect, Op, Reply, Route};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::seal::Seal;
 use countersign_types::sessions::{Recall, Sessions, Ticket};
-use countersign_types::transaction::TagStep;
+use countersign_types::transaction::{Ask, TagStep};
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, ForgottenWrite, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
@@ -64,6 +64,20 @@ pub fn lock_in_the_way(
         |newest: &mut ahead::Newest| kv::locks::conflict(&call.command, &copy.latest().span, newest);
     let lock = evaluate::on_newest(&copy.ahead, store, (call.class, usize::MAX, false), env, conflict)?;
     Ok(lock.ok().flatten().map(|lock| Attempt::Locked(lock.into())))
+}
+
+/// For a range whose disks are nearly full. A transaction that adds no data still logs and stores each of its keys several
+/// times, and logs all that it reads. That comes out of the room which is kept for deletes.
+fn strains_full_disks(command: &Command, store: &dyn Store) -> bool {
+    let Command::Across(step) = command else { return false };
+    let most = (store.usage().free_bytes / FULL_DISK_LOCKS_PART)
+        .clamp(*FULL_DISK_LOCK_BYTES.start(), *FULL_DISK_LOCK_BYTES.end());
+    let own = kv::command_bytes(command) as u64;
+    match step.ask {
+        Ask::Lock(_) => store.lock_bytes() as u64 + own > most,
+        Ask::Decide(_) | Ask::DecideEach(_) => own > most,
+        _ => false,
+    }
 }
 
 impl Writes {
@@ -142,7 +156,8 @@ impl Writes {
             return Ok(Attempt::Answered(refusal));
         }
         // For a snapshot, a purge would first write out all that it deletes.
-        if matches!(call.command, Command::Purge { .. }) && is_disk_full && copy.summary.keeping.is_some() {
+        let keeps_much = || matches!(call.command, Command::Purge { .. }) && copy.summary.keeping.is_some();
+        if is_disk_full && (keeps_much() || strains_full_disks(&call.command, store)) {
             return Ok(Attempt::Answered(Outcome::DiskFull));
         }
         // A write that waits for a lock stays unsealed, so that its router can still say that nothing was written.

@@ -138,7 +138,8 @@ impl DirStore {
         let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
         let table_bytes = reserve.most_table_bytes()?.min((CHECKPOINT_SHARE * share_bytes) as u64);
-        let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
+        let mut tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
+        tables.spare_bytes = reserve.spare_bytes.clone();
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         let unreadable_tables = unreadable::find(&tables, &version)?;
         reserve.refresh(version.bytes, 0)?;

@@ -175,3 +175,18 @@ fn restarts_do_not_add_to_the_log_without_end() {
     }
     assert!(log_bytes() <= 2 * before, "it grew from {before} to {} bytes", log_bytes());
 }
+
+#[test]
+fn rows_that_fit_a_disk_only_compressed_are_compressed_however_much_memory_there_is() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(faults::CAPACITY), (64_u64 << 20).to_string()).unwrap();
+    let (_wal, mut store) =
+        open_node(disk(dir.path()), Options { memory_bytes: 1 << 30 }, Arc::new(|| ())).unwrap();
+    for number in 0..64 << 10 {
+        store.put(Space::Data, key(number), Some(vec![7; 1 << 10].into()));
+        if number % 2048 == 0 {
+            checkpoint(&mut store);
+            assert!(store.usage().stored_bytes < 32 << 20, "after {number} rows");
+        }
+    }
+}

@@ -42,3 +42,18 @@ fn a_node_takes_no_more_locks_than_it_has_room_for_and_still_frees_them() {
     await_no_locks(&mut cluster);
     assert_eq!(cluster.ask(0, large(refused)), Ok(Reply::One(Value::Integer(0))));
 }
+
+#[test]
+fn a_full_disk_takes_no_transaction_that_would_lock_or_log_much_even_if_it_only_deletes() {
+    let mut cluster = two_ranges(3);
+    cluster.set("{a}large", &"v".repeat(100 << 10));
+    cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(200);
+    let keys = (0..100).map(|at| bytes(&format!("{at:01000}"))).collect();
+    assert_eq!(cluster.ask(0, Command::One(Write::Delete { keys }.into())), Err(Failure::DiskFull));
+    await_no_locks(&mut cluster);
+    let takes = ["{a}large", BANK].map(|key| Op::from(Write::Take { key: bytes(key) }));
+    assert_eq!(cluster.ask(0, Command::transaction(Vec::new(), takes.to_vec())), Err(Failure::DiskFull));
+    await_no_locks(&mut cluster);
+    assert!(takes.into_iter().all(|take| cluster.ask(0, Command::One(take)).is_ok()));
+}

@@ -52,6 +52,8 @@ use warmth::Warmth;
 const BLOCK_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 10;
 /// The cache is a quarter of the store's memory.
 const COMPRESSED_FROM_CACHES: u64 = 4;
+/// Rows are also compressed once they come to this part of the spare room, so that more memory never fills a disk.
+const UNCOMPRESSED_PART: u64 = 8;
 /// About what an index takes for each block.
 const INDEX_BYTES_PER_BLOCK: u64 = 16;
 /// A row's lengths, and its share of the index and the filter.
@@ -278,6 +280,8 @@ pub struct Tables {
     next_id: Arc<AtomicU64>,
     /// Of all tables' entries.
     pub stored_bytes: Arc<AtomicU64>,
+    /// What the disk can take before writes are refused.
+    pub spare_bytes: Arc<AtomicU64>,
     /// The memory that filters and the caches need.
     taken_bytes: Arc<AtomicU64>,
     pub absences: Arc<absences::Absences>,
@@ -293,6 +297,7 @@ impl Tables {
         Ok(Self {
             next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
             stored_bytes: Arc::default(),
+            spare_bytes: Arc::new(u64::MAX.into()),
             taken_bytes: Arc::default(),
             absences: Arc::default(),
             folder,
@@ -375,9 +380,12 @@ impl Tables {
         bytes.clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end()) as usize
     }
 
-    /// A store that is smaller than its own memory saves nothing that matters, and would pay at every merge and read.
+    /// A store that is smaller than its own memory, and far smaller than its disk's spare room, saves nothing that matters.
+    /// It would pay at every merge and read.
     fn is_worth_compressing(&self) -> bool {
-        self.stored_bytes.load(Ordering::Relaxed) > COMPRESSED_FROM_CACHES * self.caches.bytes()
+        let spared_bytes = self.spare_bytes.load(Ordering::Relaxed) / UNCOMPRESSED_PART;
+        self.stored_bytes.load(Ordering::Relaxed)
+            > spared_bytes.min(COMPRESSED_FROM_CACHES * self.caches.bytes())
     }
 
     /// Whether a table is plain although there is a key, or is under an older one.
