@@ -45,6 +45,30 @@ pub enum Stage {
     Replayed,
     /// As `Replaying`, in a standby, whose replay has no end yet. Its `ONCE` ids expire as those of open keys do.
     Following(Followed),
+    /// Counts as the stage at which it began.
+    Underway(Underway),
+}
+
+/// Work of several steps on some keys. Each step counts itself here, so the next one fails if operators have meanwhile let
+/// the range go on from a copy that was behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Underway {
+    began: Began,
+    /// Drawn at random by whoever counts.
+    pub token: u64,
+    pub steps: u64,
+    /// What is being written comes from a cluster that ran transactions across tags.
+    pub has_transacted: bool,
+}
+
+/// The stages at which rows change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Began {
+    Clearing,
+    Writing,
+    Erasing,
+    Replaying { beat: u64, records: u64 },
+    Following(Followed),
 }
 
 /// How far some of a standby's keys have come.
@@ -71,12 +95,48 @@ impl Followed {
 
 impl Stage {
     pub fn followed(self) -> Option<Followed> {
-        if let Self::Following(followed) = self { Some(followed) } else { None }
+        if let Self::Following(followed) = self.at_rest() { Some(followed) } else { None }
     }
 
-    /// Whether it is one of these. Any `Replaying` or `Following` among them stands for all.
+    /// Without any work that is [`Underway`].
+    pub fn at_rest(self) -> Self {
+        let Self::Underway(Underway { began, .. }) = self else { return self };
+        match began {
+            Began::Clearing => Self::Clearing,
+            Began::Writing => Self::Writing,
+            Began::Erasing => Self::Erasing,
+            Began::Replaying { beat, records } => Self::Replaying { beat, records },
+            Began::Following(followed) => Self::Following(followed),
+        }
+    }
+
+    /// With this work under way instead. A stage at which no rows change stays as it is.
+    pub fn underway(self, token: u64, steps: u64, has_transacted: bool) -> Self {
+        let began = match self {
+            Self::Clearing => Began::Clearing,
+            Self::Writing => Began::Writing,
+            Self::Erasing => Began::Erasing,
+            Self::Replaying { beat, records } => Began::Replaying { beat, records },
+            Self::Following(followed) => Began::Following(followed),
+            Self::Underway(work) => work.began,
+            Self::Checking | Self::Written | Self::Finishing | Self::Replayed => return self,
+        };
+        Self::Underway(Underway { began, token, steps, has_transacted })
+    }
+
+    pub fn work(self) -> Option<Underway> {
+        if let Self::Underway(work) = self { Some(work) } else { None }
+    }
+
+    /// Whether it is one of these. Any `Replaying` or `Following` among them stands for all, and any `Underway` for the same
+    /// work at that step or a later one.
     pub fn is_among(self, stages: impl IntoIterator<Item = Stage>) -> bool {
-        stages.into_iter().any(|stage| discriminant(&stage) == discriminant(&self))
+        stages.into_iter().any(|stage| match stage.work() {
+            Some(least) => self
+                .work()
+                .is_some_and(|it| it.steps >= least.steps && least == Underway { steps: least.steps, ..it }),
+            None => discriminant(&stage) == discriminant(&self.at_rest()),
+        })
     }
 }
 
@@ -95,7 +155,7 @@ pub enum RestoreStep {
     /// copy that replays their entry must do as the others did.
     ReleasedAdvance { restore: Box<Restore>, span: Span, from: Vec<Option<Stage>>, to: Option<Stage> },
     /// Adds the leading items that lie in one range, and replies with how many those were. It replies with
-    /// [`Standing`] instead if the restore is not writing there.
+    /// [`Standing`] instead if the restore is not writing there. It leaves no trace in the stage, so restores now send [`Replay`]s.
     Load(RestoreId, Vec<Item>),
     /// The same, but it deletes them, and the restore must be clearing or erasing.
     Erase(RestoreId, Vec<Item>),

@@ -61,7 +61,10 @@ pub fn only_deletes(command: &Command) -> bool {
         // A backup is most wanted when disks are full, and keeps no old values while nothing is written.
         Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
         Command::Purge { .. } | Command::Cancel { .. } => true,
-        Command::Restore(step) => !matches!(**step, RestoreStep::Load(..) | RestoreStep::Replay(_)),
+        Command::Restore(step) => {
+            step.items().iter().all(|item| item.value.is_none())
+                && !matches!(&**step, RestoreStep::Replay(it) if !it.deltas.is_empty())
+        }
         // Locks and outcomes last only moments, and a transaction that has committed must be finished.
         Command::Across(step) => match &step.ask {
             Ask::Lock(lock) => lock.adds_nothing,

@@ -53,7 +53,7 @@ fn tidy(mut closed: Vec<Closed>) -> Vec<Closed> {
 pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Reply> {
     let before = within(bounds, closed);
     let admits = |id: &RestoreId, stages: [Stage; 2]| {
-        let own = || before.iter().filter(|it| it.restore.id == *id && stages.contains(&it.stage));
+        let own = || before.iter().filter(|it| it.restore.id == *id && it.stage.is_among(stages));
         let mut items = step.items().iter().take_while(|item| bounds.contains(&item.key));
         items.all(|item| own().any(|it| it.span.contains(&item.key)))
     };
@@ -69,8 +69,12 @@ pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Re
     };
     // A rebuild, or an earlier release's merge, may have joined two lists. Restores must be able to end all the same.
     let may_stay_long = matches!(step, RestoreStep::Advance { .. });
+    // Giving up makes room, after it has counted its steps in a few more bytes.
+    let gives_up = matches!(step, RestoreStep::Advance { to: Some(to @ Stage::Underway(_)), from, .. }
+        if to.at_rest() == Stage::Erasing && from[..] == [Some(Stage::Erasing)]);
     let fits = |after: &Vec<Closed>| {
         codec::size(after) <= MAX_CLOSED_BYTES
+            || (gives_up && after.len() <= before.len())
             || (may_stay_long && codec::size(after) <= codec::size(&before))
     };
     let after = after.filter(|after| *after != before && fits(after));

@@ -22,15 +22,15 @@ use countersign_types::command::{Command, Item, Reply, Value};
 use countersign_types::restore::Stage::{
     self, Checking, Clearing, Erasing, Finishing, Replayed, Writing, Written,
 };
-use countersign_types::restore::{Closed, Followed, Restore, RestoreId, RestoreStep, Standing};
+use countersign_types::restore::{Closed, Followed, Restore, RestoreStep, Standing};
 use countersign_types::{Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::cluster::Cluster;
 use super::limits::*;
-use super::replay::batch;
 use super::selection::{Selection, whole_tags};
 use super::sequel::LOADED;
+use super::trail::{Staged, Trail, batch};
 use crate::output::SpanText;
 
 #[derive(Debug, thiserror::Error)]
@@ -38,13 +38,17 @@ use crate::output::SpanText;
 pub struct Overtaken;
 
 /// The stages at which the keys have been found empty, and the restore has been neither finished nor given up.
-const CHANGED: [Stage; 6] = [Clearing, Writing, Written, LOADED, Replayed, FOLLOWING];
+pub const CHANGED: [Stage; 6] = [Clearing, Writing, Written, LOADED, Replayed, FOLLOWING];
 /// Those of them at which the keys have been cleared.
 pub const CLEARED: [Stage; 5] = [Writing, Written, LOADED, Replayed, FOLLOWING];
 const FOLLOWING: Stage =
     Stage::Following(Followed { run: 0, begun: 0, manifest: 0, records: 0, hash: 0, time_ms: 0 });
 const WRITTEN: [Stage; 2] = [Written, Replayed];
-const FINISHED: [Option<Stage>; 4] = [Some(Written), Some(Replayed), Some(FOLLOWING), Some(Finishing)];
+
+/// The stage of a standby's keys that have all that their promotion is to give them.
+pub fn settled(followed: Followed) -> Stage {
+    Stage::Following(followed).underway(0, u64::MAX, false)
+}
 
 /// What came of giving a restore up.
 pub enum Ending {
@@ -104,7 +108,7 @@ impl<'a> Closure<'a> {
 
     /// Whether any of its keys follow the feed.
     pub async fn follows(&self) -> Result<bool> {
-        Ok(self.selection.is_everything() && !self.joined(&self.look().await?, &[FOLLOWING]).is_empty())
+        Ok(self.selection.is_everything() && !self.following(&self.look().await?).is_empty())
     }
 
     /// Closes the head, which keeps a second restore of the same keys out.
@@ -132,20 +136,21 @@ impl<'a> Closure<'a> {
     /// found empty since they were closed.
     pub async fn clear(&self) -> Result<()> {
         if self.turn(&[Some(Checking)], Some(Clearing)).await? == Some(Clearing) {
-            let closed = self.advance(&self.selection.closed(), &[Some(Checking)], Some(Clearing)).await?;
-            self.erase(closed, Clearing).await?;
-            self.turn(&[Some(Clearing)], Some(Writing)).await?;
+            let all = self.selection.closed();
+            let closed = self.advance(&all, &[Some(Checking)], Some(Clearing)).await?;
+            let cleared = self.erase(&all, closed, Clearing).await?;
+            self.turn(&[Some(cleared)], Some(Writing)).await?;
         }
         Ok(())
     }
 
-    /// Lets items be loaded into `span`. The head must be past clearing, but its word is not taken for any other range,
-    /// which a rebuild may have set back. So what is left of the earlier stages is done here.
+    /// Lets items be loaded into `span`, and returns what is closed there. The head must be past clearing, but its word is not
+    /// taken for any other range, which a rebuild may have set back. So what is left of the earlier stages is done here.
     pub async fn begin_writing(
         &self,
         span: &Span,
         check_empty: impl AsyncFn(Span) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Closed>> {
         let mut closed = self.look_at(span).await?;
         let unchecked = self.joined(&closed, &[Checking]);
         if !unchecked.is_empty() {
@@ -155,17 +160,12 @@ impl<'a> Closure<'a> {
             }
             closed = self.advance(span, &[Some(Checking)], Some(Clearing)).await?;
         }
-        self.erase(closed, Clearing).await?;
-        self.advance(span, &[Some(Clearing)], Some(Writing)).await.map(drop)
+        let cleared = self.erase(span, closed, Clearing).await?;
+        self.advance(span, &[Some(cleared)], Some(Writing)).await
     }
 
-    pub async fn load(&self, items: Vec<Item>) -> Result<()> {
-        let items: Vec<_> = items.into_iter().map(countersign_kv::backup::undated).collect();
-        self.send(&items, RestoreStep::Load).await
-    }
-
-    pub async fn note_loaded(&self, span: &Span, stage: Stage) -> Result<()> {
-        self.advance(span, &[Some(Writing)], Some(stage)).await.map(drop)
+    pub fn trail(&self, spans: Vec<Staged>, has_transacted: bool) -> Trail<'a> {
+        Trail::new(self.cluster, self.restore.id, spans, has_transacted)
     }
 
     /// The spans that need no more writing, in order, with neighbours joined.
@@ -183,9 +183,9 @@ impl<'a> Closure<'a> {
         self.advance(span, &[], None).await
     }
 
-    /// Whether all its keys are among those that follow the feed.
-    pub fn is_standby(&self, closed: &[Closed]) -> bool {
-        self.joined(closed, &[FOLLOWING]) == [Span::default()]
+    /// Those of its spans that follow the feed, in order, with neighbours joined.
+    pub fn following(&self, closed: &[Closed]) -> Vec<Span> {
+        self.joined(closed, &[FOLLOWING])
     }
 
     /// The restore's remains, in order, if it has any and no process is closing or opening its keys.
@@ -203,15 +203,18 @@ impl<'a> Closure<'a> {
         Ok(self.joined(&closed, &CHANGED))
     }
 
-    /// Opens the remains to clients. All of them must be written.
-    pub async fn open_remains(&self) -> Result<()> {
-        self.open(&WRITTEN.map(Some)).await
+    /// Opens the keys to clients, whatever the head says. All that are closed must be written or [`settled`].
+    pub async fn open_written(&self) -> Result<()> {
+        let stages = self.look().await?.into_iter().map(|it| it.stage);
+        let ends = stages.filter_map(|stage| stage.followed().filter(|&it| stage == settled(it)));
+        let end = ends.max_by_key(Followed::position).map(settled);
+        self.open(&Vec::from_iter(WRITTEN.into_iter().chain([Finishing]).chain(end).map(Some))).await
     }
 
     /// Opens the keys to clients. All of them must be written.
     pub async fn finish(&self) -> Result<()> {
         ensure!(self.turn(&WRITTEN.map(Some), Some(Finishing)).await? == Some(Finishing), Overtaken);
-        self.open(&FINISHED).await
+        self.open_written().await
     }
 
     /// Opens the keys again if nothing has been changed yet, and says whether this call opened the head. A process
@@ -235,12 +238,12 @@ impl<'a> Closure<'a> {
             self.advance(&self.selection.closed(), &[Some(Checking)], Some(Clearing)).await?;
         }
         if self.turn(&CHANGED.map(Some), Some(Erasing)).await? == Some(Finishing) {
-            return self.open(&FINISHED).await.map(|()| Ending::Finished);
+            return self.open_written().await.map(|()| Ending::Finished);
         }
         let closed = self.advance(&self.selection.closed(), &CHANGED.map(Some), Some(Erasing)).await?;
         let erased = self.joined(&closed, &[Erasing]);
-        self.erase(closed, Erasing).await?;
-        self.open(&[Some(Checking), Some(Erasing)]).await?;
+        let emptied = self.erase(&self.selection.closed(), closed, Erasing).await?;
+        self.open(&[Some(Checking), Some(emptied)]).await?;
         let target = self.selection.target();
         Ok(match &erased[..] {
             [] if !had_remains => Ending::Overtaken,
@@ -254,7 +257,7 @@ impl<'a> Closure<'a> {
         for span in self.rest().into_iter().chain([self.head()]) {
             closed.extend(self.advance(&span, from, None).await?);
         }
-        let left = self.joined(&closed, &CHANGED);
+        let left = self.joined(&closed, &[&CHANGED[..], &[Erasing]].concat());
         ensure!(left.is_empty(), "the keys {} are at an earlier stage than the others", spell(&left));
         Ok(())
     }
@@ -281,27 +284,38 @@ impl<'a> Closure<'a> {
         spans
     }
 
-    /// Deletes the ids, and the restore's keys, in the spans that are at `stage`.
-    async fn erase(&self, closed: Vec<Closed>, stage: Stage) -> Result<()> {
+    /// Deletes the ids, and the restore's keys, wherever `span` is at `stage`. Returns the stage at which those are empty.
+    ///
+    /// A range that is set back may have them again. So it counts each pass in the stage, and ends with one that finds nothing.
+    async fn erase(&self, span: &Span, mut closed: Vec<Closed>, stage: Stage) -> Result<Stage> {
         let target = self.selection.target();
-        let erase = async |span: Span| {
-            let mut pieces = std::pin::pin!(self.cluster.export(span, None));
+        let erase = async |(span, _): Staged| {
+            let (mut pieces, mut count) = (std::pin::pin!(self.cluster.export(span, None)), 0);
             while let Some(piece) = pieces.try_next().await? {
                 let own =
                     piece.items.into_iter().filter(|item| item.id.is_some() || target.contains(&item.key));
                 let names: Vec<_> = own.map(|item| Item { value: None, ..item }).collect();
-                self.send(&names, RestoreStep::Erase).await?;
+                count += names.len();
+                self.delete(&names).await?;
             }
-            Ok(())
+            anyhow::Ok(count)
         };
-        stream::iter(self.own(closed, stage)).map(Ok).try_for_each_concurrent(ERASURES_AT_ONCE, erase).await
+        loop {
+            let passes = closed.iter().filter_map(|it| Some(it.stage.work()?.steps)).max().unwrap_or(0);
+            let counted = stage.underway(0, passes + 1, false);
+            closed = self.advance(span, &[Some(stage)], Some(counted)).await?;
+            let erasures =
+                stream::iter(self.own(&closed, stage)).map(erase).buffer_unordered(ERASURES_AT_ONCE);
+            if erasures.try_fold(0, async |sum, count| Ok(sum + count)).await? == 0 {
+                return Ok(counted);
+            }
+        }
     }
 
-    pub fn own(&self, closed: Vec<Closed>, stage: Stage) -> impl Iterator<Item = Span> {
-        closed
-            .into_iter()
-            .filter(move |it| (it.restore.id, it.stage) == (self.restore.id, stage))
-            .map(|it| it.span)
+    /// Its own spans that are at this stage, or have work under way from it.
+    pub fn own(&self, closed: &[Closed], stage: Stage) -> Vec<Staged> {
+        let own = closed.iter().filter(|it| (it.restore.id, it.stage.at_rest()) == (self.restore.id, stage));
+        own.map(|it| (it.span.clone(), it.stage)).collect()
     }
 
     /// It is a whole tag, or one key, and so lies in one range.
@@ -318,7 +332,7 @@ impl<'a> Closure<'a> {
     /// Moves the head on if it is at one of the stages `from`, and returns the stage that it is at then.
     async fn turn(&self, from: &[Option<Stage>], to: Option<Stage>) -> Result<Option<Stage>> {
         let closed = self.advance(&self.head(), from, to).await?;
-        Ok(closed.iter().find(|it| it.restore.id == self.restore.id).map(|it| it.stage))
+        Ok(closed.iter().find(|it| it.restore.id == self.restore.id).map(|it| it.stage.at_rest()))
     }
 
     /// Takes one step in every range of `span`, and returns what is closed there afterwards.
@@ -358,11 +372,14 @@ impl<'a> Closure<'a> {
     }
 
     /// Sends the items in batches, whatever ranges they fall in.
-    async fn send(&self, mut items: &[Item], step: fn(RestoreId, Vec<Item>) -> RestoreStep) -> Result<()> {
+    async fn delete(&self, mut items: &[Item]) -> Result<()> {
         while let Some(first) = items.first() {
             let batch = batch(&mut items.iter().cloned().peekable(), countersign_kv::backup::weight);
             let possible = 1..=batch.len() as i64;
-            let reply = self.cluster.insist(Command::Restore(Box::new(step(self.restore.id, batch)))).await;
+            let reply = self
+                .cluster
+                .insist(Command::Restore(Box::new(RestoreStep::Erase(self.restore.id, batch))))
+                .await;
             match reply.with_context(|| format!("cannot write the key \"{}\"", first.key.escape_ascii()))? {
                 Reply::One(Value::Integer(taken)) if possible.contains(&taken) => {
                     items = &items[taken as usize..]

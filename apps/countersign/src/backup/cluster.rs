@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
 use countersign_credentials::load_key;
 use countersign_types::command::{Command, Export, Fault, Piece, Reply, Value};
+use countersign_types::restore::{Replay, RestoreStep};
 use countersign_types::snapshot::{
     LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
 };
@@ -17,6 +18,7 @@ use futures_util::{Stream, stream};
 use tempfile::TempDir;
 
 use super::limits::*;
+use super::trail::Ranges;
 use super::turns::Turns;
 use crate::folder::Folder;
 use crate::inspect::{Access, Overview, Panel, tearing};
@@ -96,6 +98,12 @@ impl DataAccess {
             let option = if roles.contains(&Role::Reader) { "a reader's --key" } else { "--router-key" };
             format!("{} has no key that opens the data; give {option} FILE", folder.keys().display())
         })
+    }
+}
+
+impl Ranges for Cluster {
+    async fn replay(&self, step: Replay) -> Result<Reply> {
+        self.insist(Command::Restore(Box::new(RestoreStep::Replay(step)))).await
     }
 }
 

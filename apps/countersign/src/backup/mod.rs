@@ -5,7 +5,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The commands | `create`, `verify`, `restore`, `give_up`, `standby` |
-//! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `share`, `threads`, `selection`, `progress`, `overview` |
+//! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `trail`, `share`, `threads`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | From a backup to a later moment | `sequel`, `fold`, `replay` |
 //! | The two ends | `cluster`, `turns`, `vault` |
@@ -44,6 +44,7 @@ pub(crate) mod share;
 mod spare;
 pub mod standby;
 mod threads;
+mod trail;
 mod turns;
 pub(crate) mod vault;
 mod verify;

@@ -4,6 +4,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
+use countersign_kv::backup::undated;
 use countersign_types::command::Item;
 use countersign_types::restore::{Restore, RestoreId, Stage};
 use countersign_types::{Hash, Role, Span, keys};
@@ -13,6 +14,7 @@ use super::chain::Chain;
 use super::cipher::IdentityFiles;
 use super::closure::{self, Closure, Overtaken};
 use super::cluster::{Cluster, DataAccess};
+use super::fold::Fold;
 use super::limits::*;
 use super::origin::Origin;
 use super::progress::Progress;
@@ -255,7 +257,12 @@ impl Job {
         let spans = closure.writable_remains().await?;
         ensure!(!spans.is_empty(), Overtaken);
         self.fill(closure, &parts, spans.clone()).await?;
-        closure.open_remains().await?;
+        ensure!(
+            !self.is_for_standby(),
+            "only the keys {} are still a standby's, as after a rebuild; `countersign standby promote` opens them",
+            closure::spell(&spans)
+        );
+        closure.open_written().await?;
         Ok(anyhow!(
             "only the keys {} were still closed, as after a rebuild, and they are now restored and served; the others \
              were left as they are, so check that none is missing, and restore any that are with --start and --end",
@@ -307,7 +314,10 @@ impl Job {
             Some(stage) if stage.is_among(closure::CLEARED) && !left.is_empty() => {
                 let share = self.sharing.own(self.parts().collect());
                 let lost = left.iter().filter(|number| share.binary_search(number).is_ok()).count();
-                ensure!(lost == 0, "the cluster has no note of {lost} of the ranges that were written");
+                ensure!(
+                    lost == 0,
+                    "{lost} of the ranges were set back meanwhile, as by a rebuild, or another run is writing them"
+                );
                 Ok((count, Some(left.len())))
             }
             None if !self.sharing.is_alone() => Ok((count, Some(0))),
@@ -341,32 +351,32 @@ impl Job {
         into: Option<(&Closure<'_>, &[Span])>,
     ) -> Result<Count> {
         let (progress, count) = (Progress::new(doing, parts.len() as u64), Mutex::new(Count::default()));
-        let take = async |items: Vec<Item>| {
+        let select = |items: Vec<Item>| {
             if into.is_none() && items.iter().any(is_old_claim) {
                 note("this backup was taken during a restore that had not finished, so it may lack keys");
             }
             let items = items.into_iter().filter_map(|item| self.selection.apply(item).transpose());
-            let mut items = items.collect::<Result<Vec<_>>>()?;
+            let items = items.collect::<Result<Vec<_>>>()?;
             _ = count.lock().map(|mut count| *count = items.iter().fold(*count, Count::with));
-            let Some((closure, spans)) = into else { return Ok(()) };
-            items.retain(|item| spans.iter().any(|span| span.contains(&item.key)));
-            closure.load(items).await
+            anyhow::Ok(items)
         };
         let read = async |&number: &usize| {
-            if let Some((closure, _)) = into {
-                closure
-                    .begin_writing(&self.span_of(number), async |span| self.check_span_empty(span).await)
-                    .await?;
+            let (part, span) = (&self.chain.newest().manifest.parts[number], self.span_of(number));
+            if let Some((closure, spans)) = into {
+                let closed =
+                    closure.begin_writing(&span, async |span| self.check_span_empty(span).await).await?;
+                let is_closed = !closure.joined(&closed, &closure::CHANGED).is_empty();
+                ensure!(is_closed || !spans.iter().any(|it| it.overlaps(&span)), Overtaken);
+                let mut trail = closure.trail(closure.own(&closed, Stage::Writing), false);
+                let load = async |items| trail.write(select(items)?.into_iter().map(undated)).await;
+                self.chain.read(part, &progress, load).await?;
+                let loaded = if self.sequel.is_some() { LOADED } else { Stage::Written };
+                trail.end(loaded, &Fold::default()).await?;
+            } else {
+                self.chain.read(part, &progress, async |items| select(items).map(drop)).await?;
             }
-            self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &take).await?;
             progress.add_range();
-            let Some((closure, _)) = into else { return Ok(()) };
-            closure
-                .note_loaded(
-                    &self.span_of(number),
-                    if self.sequel.is_some() { LOADED } else { Stage::Written },
-                )
-                .await
+            Ok(())
         };
         threads::for_each(parts, self.parallel, read)?;
         Ok(count.into_inner()?)

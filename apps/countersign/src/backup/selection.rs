@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use countersign_gateway::ANY_TAG;
 use countersign_types::command::Item;
 use countersign_types::feed::Change;
+use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::restore::Restore;
 use countersign_types::{Bytes, Span, keys};
 
@@ -130,11 +131,19 @@ impl Selection {
             Change::Once { group, id, kept } => {
                 moved(group, Some(id), kept.as_ref())?.map(|_| change.clone())
             }
-            Change::Purge(span) if span.overlaps(&self.span) => {
-                Some(Change::Purge(Self { span: span.intersection(&self.span), ..self.clone() }.target()))
-            }
+            Change::Purge(span) if span.overlaps(&self.span) => self.target_of(span).map(Change::Purge),
             Change::Purge(_) | Change::Snapshot { .. } => None,
         })
+    }
+
+    /// Where the selected keys of `span` go, between bounds that are no longer than a key may be.
+    fn target_of(&self, span: &Span) -> Option<Span> {
+        let next_key = |bound: Bytes| match bound.len() > MAX_KEY_BYTES {
+            true => Span::prefixed(&bound[..MAX_KEY_BYTES]).end,
+            false => Some(bound),
+        };
+        let Span { start, end } = Self { span: span.intersection(&self.span), ..self.clone() }.target();
+        Some(Span { start: next_key(start)?, end: end.and_then(next_key) })
     }
 
     fn moved(&self, key: &[u8]) -> Bytes {
@@ -150,4 +159,15 @@ fn bounds_can_be_given_as_they_are_printed() {
         args.parse().unwrap().span.start
     };
     assert_eq!([true, false].map(start), [&b"id\0"[..], br"id\x00"].map(Bytes::copy_from_slice));
+}
+
+#[test]
+fn a_purge_keeps_its_keys_and_gets_legal_bounds_under_a_prefix() {
+    let (selection, long) =
+        (Selection { under: "old/".into(), ..Selection::default() }, |byte| vec![byte; MAX_KEY_BYTES]);
+    let purge = Change::Purge(Span { start: long(b'a').into(), end: Some(long(b'c').into()) });
+    let Some(Change::Purge(span)) = selection.change(&purge).unwrap() else { panic!() };
+    assert!(span.end.iter().chain([&span.start]).all(|bound| bound.len() <= MAX_KEY_BYTES));
+    let is_purged = |byte| span.contains(&selection.moved(&long(byte))[..MAX_KEY_BYTES]);
+    assert_eq!(b"abcd".map(is_purged), [false, true, true, false]);
 }

@@ -11,17 +11,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use countersign_types::restore::{Followed, Stage};
+use countersign_types::restore::{Closed, Followed, Stage};
 use countersign_types::{Hash, PublicKey, Role, Span};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Common;
 use super::cipher::IdentityFiles;
-use super::closure::Closure;
+use super::closure::{Closure, Overtaken, settled, spell};
 use super::cluster::DataAccess;
 use super::fold::Fold;
 use super::limits::*;
 use super::sequel::{Reading, Stretch};
+use super::trail::Staged;
 use super::vault::Vault;
 use crate::feed::archive::{Archive, Stored};
 use crate::feed::limits::LOOK_AT_END_EVERY;
@@ -41,6 +42,9 @@ pub enum Command {
         /// For a planned switch: wait until the feeders show that the archive has every write that was acknowledged before this time
         #[arg(long, value_name = "TIME")]
         after: Option<Moment>,
+        /// For keys that a rebuild has closed again: the beat:NUMBER at which the others were promoted, or `end`
+        #[arg(long, value_name = "BEAT", conflicts_with = "after")]
+        until: Option<Moment>,
         #[command(flatten)]
         allowed: Allowed,
         #[command(flatten)]
@@ -77,6 +81,11 @@ pub fn followed(run: u64, manifest: &Stored, records: u64) -> Followed {
     let hash = start_of(manifest.hash);
     let time_ms = if records < manifest.records() { manifest.opened_ms } else { manifest.closed_ms };
     Followed { run, begun: 0, manifest: manifest.number, records, hash, time_ms }
+}
+
+/// What a trail has returned, if it has taken all its keys along.
+fn in_step(ended: Result<Option<Vec<Staged>>>) -> Result<Vec<Staged>> {
+    ended.or_else(|error| if error.is::<Overtaken>() { Ok(None) } else { Err(error) })?.context(Astray)
 }
 
 fn start_of(hash: Hash) -> u64 {
@@ -121,20 +130,25 @@ impl Command {
         let (Self::Follow(args) | Self::Promote { args, .. }) = &self;
         let archive = Archive::new(Vault::open(&args.feed, &args.common.s3)?, args.identities.load()?);
         let cluster = args.access.connect(&[Role::Router]).await?;
-        let closure = Closure::find(&cluster, &Span::default()).await?.pop();
+        let closure = Closure::find(&cluster, &Span::default())
+            .await?
+            .into_iter()
+            .find(|it| it.selection.is_everything());
         let closure = closure
             .context("this cluster is no standby: it has been promoted, or `restore --standby` never ran")?;
         let mut standby = Standby { args, archive, closure, run: None, ranges: Vec::new() };
         loop {
             let ended = match &self {
                 Self::Follow(_) => standby.follow().await,
-                Self::Promote { after, allowed, .. } => standby.promote(*after, allowed).await,
+                Self::Promote { after, until, allowed, .. } => standby.promote(*after, *until, allowed).await,
             };
             match ended {
                 Err(error) if error.is::<Astray>() => tokio::time::sleep(REST).await,
                 Err(error) if error.is::<Displaced>() && matches!(self, Self::Follow(_)) => {
-                    note(error);
-                    return Ok(());
+                    if !standby.await_promotion().await? {
+                        note(error);
+                        return Ok(());
+                    }
                 }
                 ended => return ended,
             }
@@ -149,10 +163,33 @@ struct Standby<'a> {
     /// Chosen when it first sees the stages.
     run: Option<u64>,
     /// All the keys, each span within one range.
-    ranges: Vec<(Span, Followed)>,
+    ranges: Vec<Staged>,
 }
 
 impl Standby<'_> {
+    fn stages(&self) -> impl Iterator<Item = Followed> + Clone {
+        self.ranges.iter().filter_map(|(_, stage)| stage.followed())
+    }
+
+    /// Waits while a promotion has any of the ranges, and says whether one had that has failed and handed them back.
+    async fn await_promotion(&mut self) -> Result<bool> {
+        let mut has_waited = false;
+        loop {
+            let head = self.closure.stage().await?.and_then(Stage::followed);
+            let closed = self.closure.look_at(&Span::default()).await?;
+            if head.is_none()
+                || closed.iter().filter_map(|it| it.stage.followed()).all(|it| it.run < PROMOTING)
+            {
+                self.run = None;
+                return Ok(head.is_some_and(|it| has_waited || it.run == 0));
+            }
+            if !std::mem::replace(&mut has_waited, true) {
+                note("a promotion has taken this cluster over; if that was interrupted, run it again");
+            }
+            tokio::time::sleep(REST.max(SWEEP_PER_RANGE * closed.len() as u32)).await;
+        }
+    }
+
     async fn follow(&mut self) -> Result<()> {
         let (mut reached, mut swept) = (self.take_over(0).await?, Instant::now());
         note(format_args!("following from {}", describe(&reached)));
@@ -212,20 +249,90 @@ impl Standby<'_> {
                 self.archive.vault
             );
         }
-        let stage = self.sweep(&reached).await?;
+        let settled = self.settle(&reached).await?;
+        self.turn((self.closure.head(), settled), Stage::Finishing).await.map(|()| reached)
+    }
+
+    /// Notes in every range that it has exactly this much of the feed, and may be opened. Returns that stage.
+    async fn settle(&mut self, reached: &Stored) -> Result<Stage> {
+        let stage = self.sweep(reached).await?;
         ensure!(
-            self.ranges.iter().all(|(_, own)| *own == stage),
+            self.stages().all(|own| own == stage),
             "{} has lost beats that some keys have",
             self.archive.vault
         );
-        let stages = [Stage::Following(stage), Stage::Finishing];
-        ensure!(self.closure.try_replay(&self.closure.head(), stages, &Fold::default()).await?, Astray);
-        Ok(reached)
+        let (settled, ranges) = (settled(stage), stream::iter(self.ranges.clone()).map(Ok));
+        ranges.try_for_each_concurrent(CHECKS_AT_ONCE, |it| self.turn(it, settled)).await.map(|()| settled)
     }
 
-    async fn promote(&mut self, after: Option<Moment>, allowed: &Allowed) -> Result<()> {
+    async fn turn(&self, keys: Staged, to: Stage) -> Result<()> {
+        in_step(self.closure.trail(vec![keys], false).end(to, &Fold::default()).await).map(drop)
+    }
+
+    /// Opens the only keys that still follow the feed. Nothing says at which beat the others were opened, so unless operators
+    /// do, the archive must have no later change to these.
+    async fn promote_remains(&mut self, remains: &[Span], until: Option<Moment>) -> Result<Arc<Stored>> {
+        let closed = self.closure.look_at(&Span::default()).await?;
+        ensure!(
+            self.closure.following(&closed) == remains,
+            "first finish `restore --standby`, with --resume"
+        );
+        let mut reached = self.take(&closed, PROMOTING).await?;
+        let [end, _] = self.archive.at(until.unwrap_or(Moment::End), reached.number).await?;
+        ensure!(
+            self.stages().all(|it| it.manifest <= end.number),
+            "some of them are past {}",
+            describe(&end)
+        );
+        while reached.number < end.number {
+            let (next, mut reading) = (self.whole_next(&reached).await?, Reading::after_backup());
+            let mut is_known = next.gap().is_none();
+            for stretch in Stretch::all_of(&next).iter().filter(|_| until.is_none()) {
+                let fold = self.fold(stretch, &mut reading).await?;
+                is_known &= !remains.iter().any(|span| fold.changes(span));
+            }
+            ensure!(
+                is_known,
+                "they have the feed until {}, and it then has a gap or changes them; give --until the beat at which the \
+                 others were promoted",
+                describe(&reached)
+            );
+            reached = self.replay(next).await?;
+        }
+        self.settle(&reached).await?;
+        self.closure.open_written().await.map(|()| reached)
+    }
+
+    async fn promote(
+        &mut self,
+        after: Option<Moment>,
+        until: Option<Moment>,
+        allowed: &Allowed,
+    ) -> Result<()> {
+        if let Some(remains) = self.closure.remains().await? {
+            let only = format!("only the keys {} were still closed, as after a rebuild", spell(&remains));
+            let last = self.promote_remains(&remains, until).await.context(only.clone())?;
+            bail!(
+                "{only}, and they are now served as of {}; the others were left as they are, so check that none is missing",
+                describe(&last)
+            );
+        }
+        ensure!(until.is_none(), "--until is only for keys that a rebuild has closed again; leave it out");
         let is_decided = self.closure.stage().await? == Some(Stage::Finishing);
-        let last = if is_decided { None } else { Some(self.decide(after, allowed).await?) };
+        let last = match is_decided {
+            true => None,
+            false => match self.decide(after, allowed).await {
+                Ok(last) => Some(last),
+                Err(error) => {
+                    // Followers can then go on.
+                    let run = self.run.filter(|_| !error.is::<Astray>());
+                    let hand_back =
+                        |_: &Span, it: Followed| (Some(it.run) == run).then_some(Followed { run: 0, ..it });
+                    _ = self.step(&Fold::default(), hand_back).await;
+                    return Err(error);
+                }
+            },
+        };
         self.closure.finish().await?;
         ensure!(
             !is_decided || after.is_none(),
@@ -253,15 +360,30 @@ impl Standby<'_> {
     /// Gives every range this run, which is no lower than `least`. Returns a manifest all of whose records they all have.
     async fn take_over(&mut self, least: u64) -> Result<Arc<Stored>> {
         let closed = self.closure.look_at(&Span::default()).await?;
-        let following = closed.iter().filter_map(|it| Some((it.span.clone(), it.stage.followed()?)));
-        self.ranges = following.collect();
-        if !self.closure.is_standby(&closed) {
-            ensure!(self.run.is_none() && !closed.iter().any(|it| it.stage == Stage::Finishing), Displaced);
-            bail!("this cluster is no standby yet; first finish `restore --standby`");
+        if self.closure.following(&closed) == [Span::default()] {
+            return self.take(&closed, least).await;
         }
-        let stages = || self.ranges.iter().map(|&(_, stage)| stage);
+        if let Some(remains) = self.closure.remains().await? {
+            bail!(
+                "only the keys {} are closed, as after a rebuild; if this cluster was promoted, run `standby promote` \
+                 again, and otherwise keep clients off it and make a new standby",
+                spell(&remains)
+            );
+        }
+        ensure!(
+            !matches!(self.closure.stage().await?, None | Some(Stage::Finishing | Stage::Erasing)),
+            Displaced
+        );
+        bail!(
+            "this cluster is no standby yet, or a rebuild has set it back; first finish `restore --standby`, with --resume"
+        )
+    }
+
+    async fn take(&mut self, closed: &[Closed], least: u64) -> Result<Arc<Stored>> {
+        let following = closed.iter().filter(|it| it.stage.followed().is_some());
+        self.ranges = following.map(|it| (it.span.clone(), it.stage)).collect();
         let (highest, random) = (
-            stages().map(|it| it.run).max().unwrap_or(0),
+            self.stages().map(|it| it.run).max().unwrap_or(0),
             u32::from_le_bytes(countersign_credentials::random()),
         );
         let run = *self
@@ -269,7 +391,7 @@ impl Standby<'_> {
             .get_or_insert((highest.max(least) | u64::from(u32::MAX)).saturating_add(1 + u64::from(random)));
         ensure!(highest <= run && (highest < PROMOTING || least == PROMOTING), Displaced);
 
-        let manifest = start_for(&self.archive, stages(), &self.args.feed_signed_by).await?;
+        let manifest = start_for(&self.archive, self.stages(), &self.args.feed_signed_by).await?;
         // A slip in the options must not stop the run that is at work.
         let (_, end) = self.archive.ends().await?;
         self.archive.check_signer(&end, &self.args.feed_signed_by)?;
@@ -299,6 +421,11 @@ impl Standby<'_> {
         Ok(())
     }
 
+    async fn fold(&self, stretch: &Stretch, reading: &mut Reading) -> Result<Fold> {
+        let mut fold = Fold::default();
+        stretch.read(&self.archive, None, reading, |change| fold.apply(change.clone())).await.map(|()| fold)
+    }
+
     /// Every range must have all that came before the manifest.
     async fn replay(&mut self, manifest: Arc<Stored>) -> Result<Arc<Stored>> {
         let (mut reading, stretches) = (Reading::after_backup(), Stretch::all_of(&manifest));
@@ -307,8 +434,7 @@ impl Standby<'_> {
             self.check_pieces(&manifest).await?;
         }
         for stretch in stretches {
-            let mut fold = Fold::default();
-            stretch.read(&self.archive, None, &mut reading, |change| fold.apply(change.clone())).await?;
+            let fold = self.fold(&stretch, &mut reading).await?;
             // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the
             // manifest would open parts of its transactions.
             let begun = followed(self.run.unwrap_or(0), &manifest, 0);
@@ -340,17 +466,13 @@ impl Standby<'_> {
         fold: &Fold,
         target: impl Fn(&Span, Followed) -> Option<Followed>,
     ) -> Result<()> {
-        let step = async |(span, from): (Span, Followed)| {
-            let Some(to) = target(&span, from) else { return Ok(vec![(span, from)]) };
+        let step = async |(span, stage): Staged| {
+            let from = stage.followed().context(Astray)?;
+            let Some(to) = target(&span, from) else { return Ok(vec![(span, stage)]) };
             let to = Followed { begun: if from.begun > to.manifest { from.begun } else { 0 }, ..to };
-            let done = self
-                .closure
-                .replay_span(span, [from, to].map(Stage::Following), fold)
-                .await?
-                .context(Astray)?;
-            anyhow::Ok(done.into_iter().map(|span| (span, to)).collect())
+            in_step(self.closure.trail(vec![(span, stage)], false).replay(Stage::Following(to), fold).await)
         };
-        let steps = stream::iter(std::mem::take(&mut self.ranges)).map(step);
+        let steps = stream::iter(self.ranges.iter().cloned()).map(step);
         self.ranges = steps
             .buffer_unordered(usize::from(self.args.common.parallel) * REPLAYS_PER_LOAD)
             .try_concat()

@@ -17,15 +17,15 @@ const ACCOUNTS: [&str; 3] = ["{ann}", "{bob}", "{eve}"];
 const WRITTEN: Option<Stage> = Some(Stage::Written);
 
 /// Takes a restore's steps by hand, to leave a range as a rebuild from an earlier copy would.
-struct Stages(Client);
+pub struct Stages(Client);
 
 impl Stages {
-    fn of(cluster: &Cluster) -> Self {
+    pub fn of(cluster: &Cluster) -> Self {
         let (charter, key) = cluster.credentials("router1");
         Self(Client::connect(Options::new(charter, &key, cluster.scratch().join("map"))).unwrap())
     }
 
-    fn advance(
+    pub fn advance(
         &self,
         restore: &Restore,
         span: &Span,
@@ -44,7 +44,7 @@ impl Stages {
         standing.closed
     }
 
-    fn unfinished(&self) -> Restore {
+    pub fn unfinished(&self) -> Restore {
         self.advance(&Restore::default(), &Span::default(), &[], None).remove(0).restore
     }
 }

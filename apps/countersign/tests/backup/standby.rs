@@ -6,6 +6,7 @@ use std::thread;
 use std::time::SystemTime;
 
 use countersign_testkit::{Cluster, Group, Reply, Spec, eventually, program};
+use countersign_types::Span;
 use serde_json::Value;
 
 use crate::bucket::{Bucket, Response};
@@ -15,6 +16,7 @@ use crate::ledger::{self, ALL_CENTS, Teller, trial_balance};
 use crate::moments::copy_archive;
 use crate::one_moment::with_transfers;
 use crate::options::{assert_fails, create, restore};
+use crate::remains::Stages;
 use crate::restores::call;
 use crate::{assert_refused, cluster, second_cluster, text};
 
@@ -180,4 +182,24 @@ fn a_standby_is_given_up_only_whole_and_on_purpose() {
     assert!(standby.client().call(&["GET", "{bob}"]).unwrap().asks_to_try_again());
     standby.ask::<Value>(&["restore", "--give-up", "--allow=standby"]).unwrap();
     assert!(listing(&standby).is_empty());
+}
+
+#[test]
+fn keys_that_a_rebuild_has_left_following_stop_the_follower_and_are_promoted_at_the_beat_of_the_others() {
+    let source = cluster(1, &["--feeders=1"]);
+    let ((standby, [feed, signer]), mut consumer) = (standby_of(&source), Consumer::new(&source));
+    let stages = Stages::of(&standby);
+    let (restore, lower) = (stages.unfinished(), Span { start: "".into(), end: Some("1".into()) });
+    let stage = stages.advance(&restore, &lower, &[], None)[0].stage;
+    stages.advance(&restore, &lower, &[Some(stage)], None);
+    call(&mut source.client(), "INCR {bob}");
+    consumer.catch_up();
+    let until = format!("--until=beat:{}", consumer.entries.last().unwrap().beat());
+    call(&mut source.client(), "INCR {bob}");
+    consumer.catch_up();
+
+    assert_fails(standby.ask(&["standby", "follow", &feed, &signer]), "as after a rebuild");
+    assert_fails(standby.ask(&["standby", "promote", &feed, &signer]), "give --until");
+    assert_fails(standby.ask(&["standby", "promote", &feed, &signer, &until]), "they are now served");
+    assert_eq!(call(&mut standby.client(), "INCRBY {bob} 0"), Reply::Integer(1));
 }

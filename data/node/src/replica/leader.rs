@@ -154,7 +154,9 @@ impl Leader {
         }
         let Turn { env, store, out, .. } = turn;
         self.opener.written_ms = env.now();
-        let is_tag_full = self.splits.is_full(route, env) && changes_data;
+        // A restore brings only what its first cluster has taken, and cannot leave any of that out.
+        let is_restore = matches!(call.command, Command::Restore(_));
+        let is_tag_full = self.splits.is_full(route, env) && changes_data && !is_restore;
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if let (Command::Snapshot(step), Attempt::Logged) = (&call.command, &attempt) {
             self.sweeper.note_step(copy);
