@@ -33,7 +33,6 @@ with (
     cut_off = datetime.datetime.now(datetime.UTC).strftime("%FT%T.%fZ")
     time.sleep(2)
     archive_all(source)
-    source.stop(list(source.processes))
 
     *lost, survivor = c.ask("locate", keys[0])["voters"]
     c.enact("hold", survivor, "--for", "10m")

@@ -21,6 +21,8 @@ pub struct Holding {
     /// It has yet to compare its data with other copies'.
     pub is_doubted: bool,
     pub disputes: u32,
+    /// Restores have closed all its keys to clients.
+    pub is_closed: bool,
 }
 
 /// The parts of `span` that no whole copy among `holdings` has.

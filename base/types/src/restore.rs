@@ -77,6 +77,7 @@ pub struct Followed {
     /// Names the one process that may take them on.
     pub run: u64,
     /// Earlier releases noted here, in the first range, a later manifest of whose values any range may hold some. Otherwise 0.
+    /// The top bit is [`Self::is_unfinished`].
     pub begun: u64,
     /// They hold the feed up to so many records of the archive's manifest with this number.
     pub manifest: u64,
@@ -88,6 +89,20 @@ pub struct Followed {
 }
 
 impl Followed {
+    const UNFINISHED: u64 = 1 << 63;
+
+    /// Whether the keys hold part of a restore that had not finished in the first cluster.
+    pub fn is_unfinished(&self) -> bool {
+        self.begun & Self::UNFINISHED != 0
+    }
+
+    pub fn with_unfinished(self, is_unfinished: bool) -> Self {
+        Self {
+            begun: self.begun & !Self::UNFINISHED | if is_unfinished { Self::UNFINISHED } else { 0 },
+            ..self
+        }
+    }
+
     pub fn position(&self) -> (u64, u64) {
         (self.manifest, self.records)
     }

@@ -6,6 +6,7 @@
 
 use countersign_types::command::{Command, Effect, Fault, Item, Reply, Route, Value};
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
+use countersign_types::feed::{BySpan, Change, Tape};
 use countersign_types::restore::{Closed, Replay, Restore, RestoreId, RestoreStep, Stage, Standing};
 use countersign_types::snapshot::Phase;
 use countersign_types::{Bytes, Span, codec, keys};
@@ -123,6 +124,22 @@ fn advance(
 /// The list that a command with this reply leaves, if it changes the list.
 pub fn changed_by(reply: &Reply) -> Option<&[Closed]> {
     if let Reply::Restore(standing) = reply { standing.has_changed.then_some(&standing.closed) } else { None }
+}
+
+/// Tells the change feed which keys a step with this reply has begun to change, or has opened.
+pub fn note_unfinished(before: &[Closed], reply: &Reply, bounds: &Span, tape: &mut Tape) {
+    let Some(after) = changed_by(reply) else { return };
+    let [before, after] = [before, after].map(|closed| {
+        let mut unfinished = BySpan::default();
+        closed.iter().filter(|it| it.stage != Stage::Checking).for_each(|it| unfinished.set(&it.span, true));
+        unfinished
+    });
+    for (span, is_unfinished) in after.parts(bounds) {
+        for (span, _) in before.parts(&span).filter(|&(_, was)| was != is_unfinished) {
+            tape.push(Change::Restoring { span, is_unfinished });
+        }
+    }
+    tape.end_record();
 }
 
 /// Changes the rows of a step that [`decide`] has let through.

@@ -165,7 +165,7 @@ impl<'a> Closure<'a> {
     }
 
     pub fn trail(&self, spans: Vec<Staged>, has_transacted: bool) -> Trail<'a> {
-        Trail::new(self.cluster, self.restore.id, spans, has_transacted)
+        Trail::new(self.cluster, self.restore.id, spans, has_transacted && self.selection.under.is_empty())
     }
 
     /// The spans that need no more writing, in order, with neighbours joined.

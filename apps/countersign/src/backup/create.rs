@@ -79,7 +79,10 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
         "an earlier release began this encrypted backup; take a new one, to another place"
     );
     let snapshot = plan.terms.snapshot;
-    let outcome = async { Job::new(plan, vault, cluster).await?.run(&sharing, &common).await };
+    // The snapshot is open by now, so the answer covers it.
+    let has_transacted = !matches!(access.tearing(""), Ok(None));
+    let outcome =
+        async { Job::new(plan, vault, cluster, has_transacted).await?.run(&sharing, &common).await };
     outcome.await.map_err(|error| match error.is::<SnapshotGone>() || error.is::<Deleted>() {
         true => error.context("the backup cannot be finished; take a new one, to another place"),
         false => error.context(format!(
@@ -209,10 +212,11 @@ struct Job {
     base: Option<Chain>,
     recipients: Recipients,
     key: FingerprintKey,
+    has_transacted: bool,
 }
 
 impl Job {
-    async fn new(plan: Plan, vault: Vault, cluster: Cluster) -> Result<Self> {
+    async fn new(plan: Plan, vault: Vault, cluster: Cluster, has_transacted: bool) -> Result<Self> {
         let recipients = Recipients::parse(&plan.terms.recipients)?;
         let (key, mut base) = (FingerprintKey::derive(&cluster.key, &plan.terms.recipients), None);
         if let Some((name, digest)) = &plan.terms.base {
@@ -222,7 +226,7 @@ impl Job {
                 "the base {name:?} has been replaced since this backup began"
             );
         }
-        Ok(Self { plan, vault, cluster, base, recipients, key })
+        Ok(Self { plan, vault, cluster, base, recipients, key, has_transacted })
     }
 
     async fn run(&self, sharing: &Sharing, common: &Common) -> Result<()> {
@@ -317,7 +321,9 @@ impl Job {
         };
         // Two attempts to copy one span must not mix their objects.
         let attempt = hex::encode(countersign_credentials::random::<8>());
-        let writer = |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{attempt}"));
+        let ending = if self.has_transacted { super::manifest::TRANSACTED } else { "" };
+        let writer =
+            |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{attempt}{ending}"));
         let (mut items, mut fingerprints) = (writer(PARTS), writer(FINGERPRINTS));
         let mut pieces = pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
         while let Some(mut piece) = pieces.try_next().await? {

@@ -17,6 +17,10 @@ pub struct Fold {
     keys: BTreeMap<Bytes, Net>,
     /// By group and id.
     ids: BTreeMap<(Bytes, Bytes), Option<Bytes>>,
+    /// Where the first cluster has begun or ended a restore, whether that is unfinished.
+    pub unfinished: BySpan<Option<bool>>,
+    /// Whether any of the records was of a transaction across tags.
+    pub has_transacted: bool,
 }
 
 enum Net {
@@ -53,6 +57,7 @@ impl Fold {
                 self.purged.set(&span, true);
             }
             Change::Once { group, id, kept } => _ = self.ids.insert((group, id), kept),
+            Change::Restoring { span, is_unfinished } => self.unfinished.set(&span, Some(is_unfinished)),
             Change::Snapshot { .. } => {}
         }
         Ok(())
@@ -66,6 +71,7 @@ impl Fold {
     pub fn changes(&self, span: &Span) -> bool {
         self.keys.range(bounds(span, Bytes::clone)).next().is_some()
             || self.items(span).next().is_some()
+            || self.unfinished.parts(span).any(|(_, it)| it.is_some())
             || !self.purged(span).is_empty()
     }
 

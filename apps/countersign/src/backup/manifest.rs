@@ -18,6 +18,8 @@ use crate::output::{date, note, plain, say, say_json};
 const NAME: &str = "manifest";
 /// The number is the format of the manifest and of the parts.
 const HEADING: &[u8] = b"countersign backup 2\n";
+/// Ends the name of a part whose cluster had run transactions across tags. The digest covers it, and earlier releases ignore it.
+pub const TRANSACTED: &str = "-transacted";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -76,6 +78,10 @@ pub fn text(digest: Hash) -> String {
 }
 
 impl Part {
+    pub fn has_transacted(&self) -> bool {
+        self.items.name.ends_with(TRANSACTED)
+    }
+
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.fingerprints.iter().chain([&self.items])
     }
@@ -92,6 +98,10 @@ impl Manifest {
 
     pub async fn is_in(vault: &Vault) -> Result<bool> {
         vault.has(NAME).await
+    }
+
+    pub fn has_transacted(&self) -> bool {
+        self.parts.iter().any(Part::has_transacted)
     }
 
     pub fn recipients(&self) -> &[String] {

@@ -24,6 +24,7 @@ use super::share::Sharing;
 use super::vault::Vault;
 use super::{Common, give_up, replay, threads};
 use crate::feed::moment;
+use crate::inspect::tearing;
 use crate::output::{SpanText, note};
 use crate::setup::slips::Allowed;
 
@@ -88,10 +89,14 @@ async fn restore(args: Args) -> Result<()> {
     let sequel = sequel.await.context("nothing was restored")?;
     let cluster = access.connect(&[Role::Router]).await?;
     if selection.is_part_in_place() && sharing.begins() {
-        allowed.check(access.tearing(MAY_TEAR)?.as_slice()).context("nothing was restored")?;
+        let tearing = match chain.newest().manifest.has_transacted() {
+            true => Some(tearing::torn(MAY_TEAR)),
+            false => access.tearing(MAY_TEAR)?,
+        };
+        allowed.check(tearing.as_slice()).context("nothing was restored")?;
         note(format_args!("warning: {MAY_TEAR}"));
     }
-    let job = Job { chain, sequel, selection, sharing, cluster, parallel: common.parallel.into() };
+    let job = Job { chain, sequel, selection, sharing, cluster, allowed, parallel: common.parallel.into() };
 
     if !job.sharing.is_first() && job.sharing.own(job.parts().collect()).is_empty() {
         job.sharing.show_unfinished(0, common.json);
@@ -152,6 +157,7 @@ struct Job {
     selection: Selection,
     sharing: Sharing,
     cluster: Cluster,
+    allowed: Allowed,
     parallel: usize,
 }
 
@@ -274,7 +280,21 @@ impl Job {
     async fn verify(&self, own: &[usize]) -> Result<()> {
         let has_changes = match &self.sequel {
             Some(sequel) => {
-                replay::verify(sequel, &self.selection, self.parallel).await? || sequel.is_for_standby()
+                let verified = replay::verify(sequel, &self.selection, self.parallel).await?;
+                ensure!(
+                    verified.unfinished.is_empty() || !sequel.is_for_standby(),
+                    "the first cluster was still restoring the keys {}; begin the standby at a beat before or after that",
+                    closure::spell(&verified.unfinished)
+                );
+                if self.sharing.begins() {
+                    let may_tear = verified.has_transacted && self.selection.is_part_in_place();
+                    let slips = [
+                        replay::unfinished_slip(&verified.unfinished),
+                        may_tear.then(|| tearing::torn(MAY_TEAR)),
+                    ];
+                    self.allowed.check(&Vec::from_iter(slips.into_iter().flatten()))?;
+                }
+                verified.has_changes || sequel.is_for_standby()
             }
             None => false,
         };
@@ -367,7 +387,7 @@ impl Job {
                     closure.begin_writing(&span, async |span| self.check_span_empty(span).await).await?;
                 let is_closed = !closure.joined(&closed, &closure::CHANGED).is_empty();
                 ensure!(is_closed || !spans.iter().any(|it| it.overlaps(&span)), Overtaken);
-                let mut trail = closure.trail(closure.own(&closed, Stage::Writing), false);
+                let mut trail = closure.trail(closure.own(&closed, Stage::Writing), part.has_transacted());
                 let load = async |items| trail.write(select(items)?.into_iter().map(undated)).await;
                 self.chain.read(part, &progress, load).await?;
                 let loaded = if self.sequel.is_some() { LOADED } else { Stage::Written };

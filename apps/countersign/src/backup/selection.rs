@@ -132,7 +132,7 @@ impl Selection {
                 moved(group, Some(id), kept.as_ref())?.map(|_| change.clone())
             }
             Change::Purge(span) if span.overlaps(&self.span) => self.target_of(span).map(Change::Purge),
-            Change::Purge(_) | Change::Snapshot { .. } => None,
+            Change::Purge(_) | Change::Snapshot { .. } | Change::Restoring { .. } => None,
         })
     }
 

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use countersign_types::feed::{BySpan, Change};
 use countersign_types::restore::Stage;
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::{PublicKey, Span};
+use countersign_types::{PublicKey, Span, keys};
 use futures_util::TryStreamExt;
 
 use super::cipher::IdentityFiles;
@@ -72,6 +72,8 @@ pub struct Reading {
     marks: BySpan<bool>,
     /// The last manifest's number, and how many of each share's records have been read.
     position: (u64, Vec<u64>),
+    /// Whether any record so far has changed a key outside its home's tag.
+    pub has_transacted: bool,
 }
 
 impl SequelArgs {
@@ -249,7 +251,7 @@ impl Stretch {
         &self,
         archive: &Archive,
         snapshot: Option<SnapshotId>,
-        Reading { marks, position }: &mut Reading,
+        Reading { marks, position, has_transacted }: &mut Reading,
         mut take: impl FnMut(&Change) -> Result<()>,
     ) -> Result<()> {
         let mut manifests = pin!(archive.walk(self.first, &self.last));
@@ -261,10 +263,14 @@ impl Stretch {
                 let Some(record) = records.next().await?.filter(|_| place >= self.after) else { continue };
                 match &record.changes[..] {
                     [Change::Snapshot { id, span }] if Some(*id) == snapshot => marks.set(span, true),
-                    changes if marks.at(&record.home) => changes
-                        .iter()
-                        .try_for_each(&mut take)
-                        .with_context(|| format!("cannot replay {}", describe(&manifest)))?,
+                    changes if marks.at(&record.home) => {
+                        *has_transacted |= changes.iter().any(|it| {
+                            matches!(it, Change::Set { key, .. } | Change::Delete { key } | Change::Add { key, .. }
+                                if keys::group(key) != &record.home[..])
+                        });
+                        let taken = changes.iter().try_for_each(&mut take);
+                        taken.with_context(|| format!("cannot replay {}", describe(&manifest)))?
+                    }
                     _ => {}
                 }
             }

@@ -21,10 +21,11 @@ use super::closure::{Closure, Overtaken, settled, spell};
 use super::cluster::DataAccess;
 use super::fold::Fold;
 use super::limits::*;
+use super::replay::unfinished_slip;
 use super::sequel::{Reading, Stretch};
 use super::trail::Staged;
 use super::vault::Vault;
-use crate::feed::archive::{Archive, Stored};
+use crate::feed::archive::{Archive, End, Stored};
 use crate::feed::limits::LOOK_AT_END_EVERY;
 use crate::feed::moment::{Moment, describe, describe_end};
 use crate::output::{exact_date, note, plain, say, say_json};
@@ -219,8 +220,8 @@ impl Standby<'_> {
             None => None,
         };
         let mut reached = self.take_over(PROMOTING).await?;
-        let (_, end) = self.archive.ends().await?;
-        while reached.number < end.number {
+        let end = self.archive.number_at(End::Newest).await?;
+        while Some(reached.number) < end {
             let next = match self.whole_next(&reached).await {
                 Ok(next) => next,
                 Err(error) if after.is_some() => return Err(error),
@@ -249,18 +250,22 @@ impl Standby<'_> {
                 self.archive.vault
             );
         }
-        let settled = self.settle(&reached).await?;
+        let settled = self.settle(&reached, allowed).await?;
         self.turn((self.closure.head(), settled), Stage::Finishing).await.map(|()| reached)
     }
 
     /// Notes in every range that it has exactly this much of the feed, and may be opened. Returns that stage.
-    async fn settle(&mut self, reached: &Stored) -> Result<Stage> {
+    async fn settle(&mut self, reached: &Stored, allowed: &Allowed) -> Result<Stage> {
         let stage = self.sweep(reached).await?;
         ensure!(
-            self.stages().all(|own| own == stage),
+            self.stages().all(|own| own.with_unfinished(false) == stage),
             "{} has lost beats that some keys have",
             self.archive.vault
         );
+        let unfinished =
+            self.ranges.iter().filter(|(_, it)| it.followed().is_some_and(|it| it.is_unfinished()));
+        allowed
+            .check(unfinished_slip(&Vec::from_iter(unfinished.map(|(span, _)| span.clone()))).as_slice())?;
         let (settled, ranges) = (settled(stage), stream::iter(self.ranges.clone()).map(Ok));
         ranges.try_for_each_concurrent(CHECKS_AT_ONCE, |it| self.turn(it, settled)).await.map(|()| settled)
     }
@@ -271,7 +276,12 @@ impl Standby<'_> {
 
     /// Opens the only keys that still follow the feed. Nothing says at which beat the others were opened, so unless operators
     /// do, the archive must have no later change to these.
-    async fn promote_remains(&mut self, remains: &[Span], until: Option<Moment>) -> Result<Arc<Stored>> {
+    async fn promote_remains(
+        &mut self,
+        remains: &[Span],
+        until: Option<Moment>,
+        allowed: &Allowed,
+    ) -> Result<Arc<Stored>> {
         let closed = self.closure.look_at(&Span::default()).await?;
         ensure!(
             self.closure.following(&closed) == remains,
@@ -299,7 +309,7 @@ impl Standby<'_> {
             );
             reached = self.replay(next).await?;
         }
-        self.settle(&reached).await?;
+        self.settle(&reached, allowed).await?;
         self.closure.open_written().await.map(|()| reached)
     }
 
@@ -311,7 +321,7 @@ impl Standby<'_> {
     ) -> Result<()> {
         if let Some(remains) = self.closure.remains().await? {
             let only = format!("only the keys {} were still closed, as after a rebuild", spell(&remains));
-            let last = self.promote_remains(&remains, until).await.context(only.clone())?;
+            let last = self.promote_remains(&remains, until, allowed).await.context(only.clone())?;
             bail!(
                 "{only}, and they are now served as of {}; the others were left as they are, so check that none is missing",
                 describe(&last)
@@ -393,7 +403,8 @@ impl Standby<'_> {
 
         let manifest = start_for(&self.archive, self.stages(), &self.args.feed_signed_by).await?;
         // A slip in the options must not stop the run that is at work.
-        let (_, end) = self.archive.ends().await?;
+        // Damage to the newest manifest is reported when its turn comes.
+        let end = self.archive.ends().await.map_or_else(|_| manifest.clone(), |(_, end)| end);
         self.archive.check_signer(&end, &self.args.feed_signed_by)?;
         self.archive.check_identities(&end)?;
         self.step(&Fold::default(), |_, stage| (stage.run != run).then_some(Followed { run, ..stage }))
@@ -423,11 +434,16 @@ impl Standby<'_> {
 
     async fn fold(&self, stretch: &Stretch, reading: &mut Reading) -> Result<Fold> {
         let mut fold = Fold::default();
-        stretch.read(&self.archive, None, reading, |change| fold.apply(change.clone())).await.map(|()| fold)
+        stretch.read(&self.archive, None, reading, |change| fold.apply(change.clone())).await?;
+        fold.has_transacted = reading.has_transacted;
+        Ok(fold)
     }
 
     /// Every range must have all that came before the manifest.
     async fn replay(&mut self, manifest: Arc<Stored>) -> Result<Arc<Stored>> {
+        if self.stages().all(|it| it.position() >= (manifest.number, manifest.records())) {
+            return Ok(manifest);
+        }
         let (mut reading, stretches) = (Reading::after_backup(), Stretch::all_of(&manifest));
         if stretches.len() > 1 {
             // No promotion can leave out a beat that has been begun.
@@ -469,8 +485,16 @@ impl Standby<'_> {
         let step = async |(span, stage): Staged| {
             let from = stage.followed().context(Astray)?;
             let Some(to) = target(&span, from) else { return Ok(vec![(span, stage)]) };
-            let to = Followed { begun: if from.begun > to.manifest { from.begun } else { 0 }, ..to };
-            in_step(self.closure.trail(vec![(span, stage)], false).replay(Stage::Following(to), fold).await)
+            let begun = from.with_unfinished(false).begun;
+            let (to, mut done) =
+                (Followed { begun: if begun > to.manifest { begun } else { 0 }, ..to }, Vec::new());
+            for (part, is_unfinished) in fold.unfinished.parts(&span) {
+                let to = Stage::Following(to.with_unfinished(is_unfinished.unwrap_or(from.is_unfinished())));
+                done.extend(in_step(
+                    self.closure.trail(vec![(part, stage)], fold.has_transacted).replay(to, fold).await,
+                )?);
+            }
+            anyhow::Ok(done)
         };
         let steps = stream::iter(self.ranges.iter().cloned()).map(step);
         self.ranges = steps

@@ -18,7 +18,7 @@ use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion
 use super::amend::set_standing;
 use super::proposal::{charter_in, unsigned};
 use crate::disputes::nodes::Nodes;
-use crate::inspect::{Access, Panel, tearing};
+use crate::inspect::{Access, Overview, Panel, tearing};
 use crate::limits::*;
 use crate::output::{SpanText, note};
 use crate::setup::slips::{Allowed, Assessment, Slip};
@@ -72,13 +72,14 @@ pub fn draft(
          copies wait for one, sign `draft vouch` where `countersign status` offers that, and otherwise {GIVE_UP}"
     );
     *findings = survey.assess(&ranges);
+    findings.slips.extend(survey.opened(&ranges, is_standby(panel)?));
     findings.slips.extend(torn(access, panel, (map, &next))?);
     let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
     Ok(retirement.into_iter().chain([Entry::Rebuild(unsigned(Rebuild { ranges }))]).collect())
 }
 
 /// What is wrong now with the survivors that these decisions name, if they hold a rebuild that is still to come.
-pub fn recheck(access: &Access, panel: &Panel, map: &Map, decisions: &[Entry]) -> Result<Vec<Slip>> {
+pub fn recheck(access: &Access, panel: &mut Panel, map: &Map, decisions: &[Entry]) -> Result<Vec<Slip>> {
     let next = decisions.iter().rev().find_map(charter_in).unwrap_or(map.charter());
     let named = decisions.iter().flat_map(|decision| match decision {
         Entry::Rebuild(rebuild) => &rebuild.value.ranges[..],
@@ -89,9 +90,15 @@ pub fn recheck(access: &Access, panel: &Panel, map: &Map, decisions: &[Entry]) -
         return Ok(Vec::new());
     }
     let ranges: Vec<_> = named.iter().map(|&(range, _)| range).collect();
-    let mut slips = Survey::take(access, panel, (map, next), &ranges)?.assess(&named).slips;
+    let survey = Survey::take(access, panel, (map, next), &ranges)?;
+    let mut slips = survey.assess(&named).slips;
+    slips.extend(survey.opened(&named, is_standby(panel)?));
     slips.extend(torn(access, panel, (map, next))?);
     Ok(slips)
+}
+
+fn is_standby(panel: &mut Panel) -> Result<bool> {
+    Ok(Overview::ask(panel)?.followed_ms().is_some())
 }
 
 fn torn(access: &Access, panel: &Panel, (map, next): (&Map, &Charter)) -> Result<Option<Slip>> {
@@ -320,6 +327,23 @@ impl<'a> Survey<'a> {
             && self.whole_copies(node, &self.span(range)).iter().flatten().any(is_earlier)
     }
 
+    /// The ranges of a standby that would serve clients, since their survivors do not know that they are closed.
+    fn opened(&self, named: &[(RangeId, ProcessId)], is_standby: bool) -> Vec<Slip> {
+        let slip = |&(range, survivor): &(RangeId, ProcessId)| {
+            let span = self.span(range);
+            let closed = Vec::from_iter(
+                self.whole_copies(survivor, &span).into_iter().flatten().filter(|it| it.is_closed),
+            );
+            let reason = format!(
+                "this cluster is a standby, and its keys {} would be OPEN to clients, with none of the first cluster's \
+                 data; make a new standby instead",
+                SpanText::from(&span)
+            );
+            (!holding::gaps(&span, &closed).is_empty()).then(|| Slip::new("standby", reason))
+        };
+        named.iter().filter(|_| is_standby).filter_map(slip).collect()
+    }
+
     fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
         let (mut found, mut silent) = (Assessment::default(), BTreeSet::new());
         let name = |node| self.map.charter().name(node);
@@ -416,7 +440,17 @@ mod tests {
         // Its fellows are lost.
         let retired = [7, 8].map(|copy| Seat { node: ProcessId(90 + copy), copy: CopyId(copy.into()) });
         let (version, voters) = (0, map.voters(RANGE).into_iter().take(1).chain(retired).collect());
-        Holding { range: RANGE, span, version, voters, last, is_whole: true, is_doubted: false, disputes: 0 }
+        Holding {
+            range: RANGE,
+            span,
+            version,
+            voters,
+            last,
+            is_whole: true,
+            is_doubted: false,
+            disputes: 0,
+            is_closed: false,
+        }
     }
 
     /// Which of the range's holders is chosen if they answer so, and the slips in naming `named`, or else that one.
@@ -540,6 +574,18 @@ mod tests {
         let answers = [Ok(vec![copy(map, 1, 1)]), Err(String::new()), Ok(vec![])];
         assert_eq!(founder(&answers), Some(window[2]));
         assert_eq!(founder(&answers[..2]), None);
+    }
+
+    #[test]
+    fn a_standby_is_rebuilt_only_from_copies_that_are_closed() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let node = map.voters(RANGE)[0].node;
+        let slips = |copies: Vec<Holding>, is_standby| {
+            let survey = Survey { map, next: map.charter(), answers: [(node, Ok(copies))].into() };
+            survey.opened(&[(RANGE, node)], is_standby).len()
+        };
+        let copies = [vec![], vec![copy(map, 1, 1)], vec![Holding { is_closed: true, ..copy(map, 1, 1) }]];
+        assert_eq!([true, false].map(|is| copies.clone().map(|it| slips(it, is))), [[1, 1, 0], [0; 3]]);
     }
 
     #[test]

@@ -75,7 +75,7 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     let decisions = as_they_stand(&ledger)?;
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &decisions)?;
-    allowed.check(&rebuild::recheck(&access, &panel, ledger.map(), &decisions)?)?;
+    allowed.check(&rebuild::recheck(&access, &mut panel, ledger.map(), &decisions)?)?;
     let is_rebuild = matches!(decisions.last(), Some(Entry::Rebuild(_)));
     let mut done = decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
     if let Some(Entry::Amendment(next)) = decisions.get(done) {

@@ -118,7 +118,7 @@ impl Archive {
         self.require(number).await.map(Some)
     }
 
-    async fn number_at(&self, end: End) -> Result<Option<u64>> {
+    pub async fn number_at(&self, end: End) -> Result<Option<u64>> {
         let (mut folders, mut found) = (vec![(MANIFESTS.to_owned(), 0, 1)], None);
         // A crash can leave a folder empty, so it may have to try the next.
         while found.is_none()

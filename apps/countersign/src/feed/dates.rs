@@ -49,10 +49,10 @@ impl Dated {
         self.has_passed(moment) && !is_far
     }
 
-    /// How far the date went on, if the beats between do not explain that. It was set forward, or the feed stood still.
-    fn leap_ms(&self, next: &Self) -> Millis {
+    /// Whether the date went further than the beats between explain. It was set forward, or the feed stood still.
+    fn leaps_to(&self, next: &Self) -> bool {
         let paced_ms = next.beat.saturating_sub(self.beat).saturating_mul(BEAT_MS).min(MAX_IDLE_MS);
-        Some(next.date_ms.saturating_sub(self.date_ms)).filter(|&ms| ms > 2 * paced_ms).unwrap_or(0)
+        next.date_ms.saturating_sub(self.date_ms) > 2 * paced_ms
     }
 }
 
@@ -66,19 +66,12 @@ impl<'a> Located<'a> {
     /// The beats are in the archive's order.
     pub fn new(moment: Moment, beats: &'a [Dated]) -> Self {
         let before = beats.iter().take_while(|it| !it.has_passed(moment)).count();
-        let mut steps = beats.windows(2).map(|pair| (pair[0], pair[1])).enumerate();
-        // Until a leap makes up for a step back, the dates may be too early.
-        let mut behind = None::<(usize, Millis)>;
-        for (place, (one, next)) in steps.by_ref().take(before.saturating_sub(1)) {
-            let (since, ms) = behind.unwrap_or((place, 0));
-            let ms = ms.saturating_add(one.date_ms.saturating_sub(next.date_ms));
-            behind = Some((since, ms.saturating_sub(one.leap_ms(&next)))).filter(|&(_, ms)| ms > 0);
-        }
-        // A later step back may pass the moment again, or show that a leap before it was wrong.
-        let has_leapt = beats.windows(2).take(before).any(|pair| pair[0].leap_ms(&pair[1]) > 0);
-        let undone = steps
-            .find(|(_, (one, next))| next.date_ms < one.date_ms && (has_leapt || !next.has_passed(moment)));
-        let doubt = behind.map(|(place, _)| place).or(undone.map(|(place, _)| place));
+        // A step back before the moment may have made the dates too early. A later leap need not have mended that, since a
+        // stall looks the same. One after the moment may pass it again, or show that a leap before it was wrong.
+        let has_leapt = beats.windows(2).take(before).any(|pair| pair[0].leaps_to(&pair[1]));
+        let doubt = beats.windows(2).enumerate().position(|(place, pair)| {
+            pair[1].date_ms < pair[0].date_ms && (place < before || has_leapt || !pair[1].has_passed(moment))
+        });
         Self { moment, beats, before, doubt: doubt.filter(|_| matches!(moment, Moment::Time(_))) }
     }
 

@@ -26,5 +26,9 @@ pub fn slip(
             _ => None,
         });
     let is_safe = answers.into_values().flatten().max() == Some(false);
-    Ok((!is_safe).then(|| Slip::new("torn", reason)))
+    Ok((!is_safe).then(|| torn(reason)))
+}
+
+pub fn torn(reason: &str) -> Slip {
+    Slip::new("torn", reason)
 }

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use countersign_testkit::{Cluster, Group, Reply, Spec, eventually, program};
 use countersign_types::Span;
+use countersign_types::restore::{Restore, Stage};
 use serde_json::Value;
 
 use crate::bucket::{Bucket, Response};
@@ -202,4 +203,65 @@ fn keys_that_a_rebuild_has_left_following_stop_the_follower_and_are_promoted_at_
     assert_fails(standby.ask(&["standby", "promote", &feed, &signer]), "give --until");
     assert_fails(standby.ask(&["standby", "promote", &feed, &signer, &until]), "they are now served");
     assert_eq!(call(&mut standby.client(), "INCRBY {bob} 0"), Reply::Integer(1));
+}
+
+#[test]
+fn neither_a_promotion_nor_a_restore_ends_within_a_restore_of_the_first_cluster() {
+    let source = cluster(1, &["--feeders=1"]);
+    call(&mut source.client(), "SET {ann} 1");
+    let (standby, options) = standby_of(&source);
+    let (stages, keys) = (Stages::of(&source), Span::prefixed(b"old/"));
+    stages.advance(&Restore::default(), &keys, &[None], Some(Stage::Writing));
+    // Only the ranges can tell the promotion what this has read.
+    drop(follow(&standby, &options));
+    let [feed, signer] = &options;
+    let promote =
+        || standby.ask::<Value>(&["standby", "promote", feed, signer, "--after", &spell(SystemTime::now())]);
+    let restore =
+        || restore(&source, &source.scratch().join("backup"), &[feed, signer, "--until=end", "--under=~"]);
+    assert_fails(promote(), "--allow unfinished-restore");
+    assert_fails(restore(), "--allow unfinished-restore");
+    let _follower = follow(&standby, &options);
+    stages.advance(&Restore::default(), &keys, &[Some(Stage::Writing)], None);
+    promote().unwrap();
+    restore().unwrap();
+}
+
+#[test]
+fn a_transaction_that_only_deletes_counts_as_tearable_in_its_cluster_its_standby_and_its_backups() {
+    let source = cluster(1, &["--feeders=1"]);
+    ["{ann}", "{bob}", "{eve}"]
+        .iter()
+        .for_each(|key| _ = call(&mut source.client(), &format!("SET {key} 1")));
+    let (standby, [feed, signer]) = standby_of(&source);
+    call(&mut source.client(), "ONCE 1 DEL {ann} {bob}");
+    standby
+        .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())])
+        .unwrap();
+    let ([before, after], other) =
+        (["backup", "later"].map(|it| source.scratch().join(it)), second_cluster(1));
+    create(&source, &after, &[]).unwrap();
+    assert_fails(restore(&other, &after, &["--prefix={eve}"]), "--allow torn");
+    restore(&other, &after, &[]).unwrap();
+    for cluster in [&source, &standby, &other] {
+        assert_fails(restore(cluster, &before, &["--prefix={ann}"]), "--allow torn");
+    }
+}
+
+#[test]
+fn a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one() {
+    let source = cluster(1, &["--feeders=1"]);
+    let mut consumer = Consumer::new(&source);
+    consumer.catch_up();
+    let (standby, [feed, signer]) = standby_of(&source);
+    consumer.catch_up();
+    source.terminate(&["feeder1"]);
+    let mut manifests = crate::options::files(&source.dir().join("feed/beats"));
+    manifests.retain(|it| !text(it).contains('#'));
+    [manifests.iter().min(), manifests.iter().max()]
+        .iter()
+        .for_each(|it| fs::write(it.unwrap(), "damaged").unwrap());
+    let refusal = standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap_err();
+    let name = refusal.split_whitespace().find(|it| it.starts_with("loss-after-")).expect(&refusal);
+    standby.ask::<Value>(&["standby", "promote", &feed, &signer, "--allow", name]).unwrap();
 }

@@ -114,6 +114,11 @@ pub enum Change<B = Bytes> {
         id: SnapshotId,
         span: Span,
     },
+    /// Changes nothing. From here on these keys do, or do not, hold part of a restore that clients may not yet see.
+    Restoring {
+        span: Span,
+        is_unfinished: bool,
+    },
 }
 
 /// Some records whose homes lie in `span` are missing from a beat. Their transactions may have changed keys anywhere.

@@ -137,7 +137,9 @@ impl State {
         self.has_deleted |=
             purged.is_some() || effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
         if let Some((_, reply @ Reply::Across(_))) = &client {
-            summary.has_transacted |= effects.iter().any(|it| it.space == Space::Data && it.value.is_some());
+            let counts_deletes = summary.meaning > kv::FIRST_MEANING;
+            summary.has_transacted |=
+                effects.iter().any(|it| it.space == Space::Data && (counts_deletes || it.value.is_some()));
             if let Some(name) = kv::locks::resolved_by(reply) {
                 summary.resolved.insert(name);
                 self.ahead.pop_resolved(summary.applied.index);
@@ -180,6 +182,7 @@ fn remember(
     if let Some(closed) = kv::restore::changed_by(&reply)
         && summary.sessions.recall(ticket, store)? == Recall::New
     {
+        summary.has_transacted |= closed.iter().any(|it| it.stage.work().is_some_and(|it| it.has_transacted));
         summary.closed = kv::restore::within(&summary.shape.span, closed);
     }
     shed.note(ticket, summary.sessions.record_for(summary.shedding(), ticket, reply), env.now());

@@ -28,7 +28,11 @@ pub fn command(
     if let Command::Restore(step) = command
         && let Some(reply) = kv::restore::decide(step, &summary.closed, bounds)
     {
-        unless_locked(reply, rows)
+        let reply = unless_locked(reply, rows)?;
+        rows.tape()
+            .into_iter()
+            .for_each(|it| kv::restore::note_unfinished(&summary.closed, &reply, bounds, it));
+        Ok(reply)
     } else if let Command::Restore(step) = command
         && let RestoreStep::Replay(replay) = &**step
     {

@@ -25,6 +25,8 @@ pub struct Fed {
 pub struct Taped {
     pub home: Bytes,
     pub tape: Tape,
+    /// A restore's step can have a record and no effect.
+    is_restores: bool,
     /// Its effects are in the record that its transaction's home has made.
     is_finish: bool,
 }
@@ -53,13 +55,22 @@ pub fn blank(command: &Command, env: &Env) -> Option<Box<Taped>> {
     }
     let Route::At(key) = command.route() else { return None };
     let tape = Tape::with_capacity(if is_finish { 0 } else { countersign_kv::command_bytes(command) });
-    Some(Taped { home: keys::group(key).into(), tape, is_finish }.into())
+    Some(
+        Taped {
+            home: keys::group(key).into(),
+            tape,
+            is_finish,
+            is_restores: matches!(command, Command::Restore(_)),
+        }
+        .into(),
+    )
 }
 
-/// Ends that, once the write has had these effects. A restore's steps have noted nothing themselves.
+/// Ends that, once the write has had these effects. A restore's steps that change rows have noted nothing themselves.
 #[inline]
 pub fn filled(records: Option<Box<Taped>>, effects: &[Effect]) -> Option<Box<Taped>> {
-    let mut records = records.filter(|_| !effects.is_empty())?;
+    let mut records =
+        records.filter(|it| !effects.is_empty() || (it.is_restores && !it.tape.bytes().is_empty()))?;
     if records.tape.bytes().is_empty() && !records.is_finish {
         effects.iter().for_each(|effect| taping::effect(effect, &mut records.tape));
         records.tape.end_record();
@@ -85,5 +96,5 @@ fn one(span: &Span, write: impl FnOnce(&mut Tape)) -> Box<Taped> {
     let mut tape = Tape::default();
     write(&mut tape);
     tape.end_record();
-    Taped { home: span.start.clone(), tape, is_finish: false }.into()
+    Taped { home: span.start.clone(), tape, is_finish: false, is_restores: false }.into()
 }

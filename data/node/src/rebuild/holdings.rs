@@ -1,6 +1,7 @@
 //! What this node's copies hold. That shows no row.
 
 use countersign_types::holding::Holding;
+use countersign_types::restore::Closed;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Bytes, Span, codec};
 
@@ -19,6 +20,12 @@ pub fn of(copy: &State) -> Option<Holding> {
         last,
         is_whole: copy.is_whole() && last.index >= copy.consistent_at,
         is_doubted: copy.is_accused() || !copy.is_checked(),
+        is_closed: {
+            let open = |open: Vec<Span>, closed: &Closed| {
+                open.iter().flat_map(|it| it.minus(&closed.span)).collect()
+            };
+            copy.summary.closed.iter().fold(vec![copy.shape().span.clone()], open).is_empty()
+        },
         disputes: copy.summary.disputes.len() as u32,
     })
 }

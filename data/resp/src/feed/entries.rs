@@ -119,7 +119,7 @@ impl Entries {
                 self.wanted.contains(key) && may_read(key)
             }
             Change::Purge(span) => self.wants_span(span),
-            Change::Once { .. } | Change::Snapshot { .. } => false,
+            Change::Once { .. } | Change::Snapshot { .. } | Change::Restoring { .. } => false,
         };
         if !record.changes.iter().any(is_wanted) {
             return;

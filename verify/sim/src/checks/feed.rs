@@ -120,7 +120,7 @@ fn replay(change: &Change, rows: &mut Rows) -> Verdict {
             rows.retain(|(space, key), _| *space != Space::Data || !span.contains(key));
             return Ok(());
         }
-        Change::Snapshot { .. } => return Ok(()),
+        Change::Snapshot { .. } | Change::Restoring { .. } => return Ok(()),
     };
     put(row, value, rows);
     Ok(())

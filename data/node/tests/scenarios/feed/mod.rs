@@ -145,6 +145,9 @@ fn describe(record: &Record) -> String {
         Change::Add { key, delta } => format!("{}+={delta}", text(key)),
         Change::Purge(span) => format!("purge {}", text(&span.start)),
         Change::Once { id, .. } => format!("once {}", text(id)),
+        Change::Restoring { span, is_unfinished } => {
+            format!("restoring {} {is_unfinished}", text(&span.start))
+        }
         Change::Snapshot { span, .. } => format!("snapshot {}", text(&span.start)),
     };
     Vec::from_iter(record.changes.iter().map(describe)).join(" ")
