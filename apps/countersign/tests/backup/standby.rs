@@ -265,3 +265,13 @@ fn a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one() {
     let name = refusal.split_whitespace().find(|it| it.starts_with("loss-after-")).expect(&refusal);
     standby.ask::<Value>(&["standby", "promote", &feed, &signer, "--allow", name]).unwrap();
 }
+
+#[test]
+#[should_panic = "both clusters take writes"]
+fn known_issue_the_first_cluster_takes_writes_after_a_promotion() {
+    let source = cluster(1, &["--feeders=1"]);
+    let (standby, [feed, signer]) = standby_of(&source);
+    standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap();
+    let takes = [&source, &standby].map(|it| call(&mut it.client(), "SET {ann} 1") == Reply::ok());
+    assert_eq!(takes, [false, true], "both clusters take writes");
+}

@@ -60,7 +60,7 @@ fn a_restore_of_some_keys_waits_for_operators_once_the_cluster_has_run_a_transac
     let (place, mut client) = (cluster.scratch().join("backup"), cluster.client());
     ["{ann}", "{bob}"].into_iter().for_each(|key| _ = client.insist(&["SET", key, "100"]));
     create(&cluster, &place, &[]).unwrap();
-    client.insist(&["DEL", "{ann}", "{bob}"]);
+    ["{ann}", "{bob}"].into_iter().for_each(|key| _ = client.insist(&["DEL", key]));
     restore(&cluster, &place, &["--start={"]).unwrap();
 
     client.insist(&[&["ONCE", "1"], &PAYMENT[..]].concat());

@@ -1,8 +1,9 @@
 //! All the keys of a tag have one order, whichever copy is altered. And a tag is refused only while it is full.
 
 use countersign_types::Failure;
-use countersign_types::command::{Command, Op, Reply, Step, StepKind, Value, Write};
+use countersign_types::command::{Command, Item, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::disk::{Space, Store};
+use countersign_types::restore::{Replay, RestoreId, RestoreStep, Stage};
 
 use crate::cluster::{Cluster, bytes, found};
 use crate::moves::has_entries;
@@ -120,4 +121,41 @@ fn a_full_tag_takes_writes_again_once_it_is_emptied_in_a_range_that_may_merge() 
     cluster.ask(0, Command::Purge { span: countersign_types::Span::prefixed(b"{t}") }).unwrap();
     cluster.run(10_000);
     assert_eq!(set(&mut cluster, "{t}0".into()), Ok(Reply::One(Value::Ok)));
+}
+
+/// Closes the tag `{t}`, and replays a change of one of its keys.
+fn replay(cluster: &mut Cluster, value: Option<&str>) -> Result<(), Failure> {
+    let (span, from) = (countersign_types::Span::prefixed(b"{t}"), Stage::Writing);
+    let close = RestoreStep::Advance {
+        restore: Box::default(),
+        span: span.clone(),
+        from: vec![None],
+        to: Some(from),
+    };
+    cluster.ask(0, Command::Restore(close.into())).unwrap();
+    let items = vec![Item { key: bytes("{t}0000"), id: None, value: value.map(bytes) }];
+    let step = Replay { restore: RestoreId::default(), span, from, to: from, items, deltas: Vec::new() };
+    cluster.ask(0, Command::Restore(RestoreStep::Replay(step).into())).map(drop)
+}
+
+#[test]
+fn a_restore_writes_to_a_full_tag() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.amend(|charter| charter.limits.range_bytes = 1 << 20);
+    let is_refused = |number: &usize| {
+        cluster.run(100);
+        let set = Op::Set { key: bytes(&format!("{{t}}{number:04}")), value: vec![0; 16 << 10].into() };
+        cluster.ask(0, Command::One(set)) == Err(Failure::TagFull)
+    };
+    (0..1000).find(is_refused).expect("the tag fills");
+    assert_eq!(replay(&mut cluster, Some("1")), Ok(()));
+}
+
+#[test]
+fn a_replay_that_adds_nothing_may_run_on_a_full_disk() {
+    let mut cluster = Cluster::new(3, 1);
+    pay(&mut cluster, "made").unwrap();
+    cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    assert_eq!([None, Some("1")].map(|value| replay(&mut cluster, value)), [Ok(()), Err(Failure::DiskFull)]);
 }
