@@ -18,7 +18,7 @@ None of the first three was built.
 | What has come | The pause that counts as its end |
 |---|---|
 | Part of a request | 10 s, after which a client counts as hung |
-| Whole requests of 1 KiB or more | Until the last reply is about to be late, which is 3.25 s |
+| Whole requests of 1 KiB or more | Until the last reply is about to be late, which is 3.25 s. For go-redis it is [500 ms](../bugs/clients/stop-times-out-pipeline-on-slow-link.md) |
 | Less, which fits one write and one packet | 500 ms |
 
 Meanwhile the router keeps back only the last byte of the replies, so the client cannot begin another pipeline. Before, it kept back all of them. We first meant to go on doing so, and to close when the oldest fell due. But that moment can fall within any short pause of a long pipeline.

@@ -14,7 +14,7 @@ use countersign_router::{Router, decode};
 use countersign_snapshots::Driver as Snapshots;
 pub use countersign_transactions::Counters as TransactionCounters;
 use countersign_transactions::{Driver as Transactions, Ranges};
-use countersign_types::command::{Command, Op, Reply, Route};
+use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::wire::transactions::TransactionMessage;
@@ -92,7 +92,7 @@ impl Dispatcher {
         if !countersign_transactions::is_across(&command) {
             return self.submit(now, tag, command);
         }
-        if command.ops().first().and_then(Op::once_id).is_some() {
+        if command.ops().iter().any(|op| op.once_id().is_some()) {
             self.note_sent(now, tag, &command.clone().into());
         }
         self.admit(now, tag, command, false);
@@ -148,14 +148,22 @@ impl Dispatcher {
     pub fn poll_encoded(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         loop {
             let (tag, result) = self.poll_unjudged(now)?;
-            let (reads, deadline_ms) = match self.repeats.judge(tag, result) {
-                Verdict::Final(result) => return Some((tag, result)),
-                Verdict::Read(reads, deadline_ms) => (reads, deadline_ms),
+            let verdict = match tag >= FIRST_OWN_TAG {
+                true => self.repeats.absorb(tag as u32, decode(result)),
+                false => self.repeats.judge(tag, result),
+            };
+            let (reads, patience_ms) = match verdict {
+                Verdict::Final(tag, result) => return Some((tag, result)),
+                Verdict::Read(reads, deadline_ms) => (reads, deadline_ms.saturating_sub(now.steady_ms)),
             };
             for (number, read) in reads {
-                let (tag, patience_ms) =
-                    (FIRST_OWN_TAG | u64::from(number), deadline_ms.saturating_sub(now.steady_ms));
-                submit_within(&mut self.router, now, tag, read, patience_ms);
+                let tag = FIRST_OWN_TAG | u64::from(number);
+                match countersign_transactions::is_across(&read) {
+                    true => {
+                        self.transactions.submit(&mut Steps(&mut self.router), now, (tag, patience_ms), read)
+                    }
+                    false => submit_within(&mut self.router, now, tag, read, patience_ms),
+                }
             }
         }
     }
@@ -186,11 +194,6 @@ impl Dispatcher {
         loop {
             match self.router.poll_encoded()? {
                 (tag, result) if tag >= FIRST_STEP_TAG => self.absorb(now, tag, result),
-                (tag, result) if tag >= FIRST_OWN_TAG => {
-                    if let Some(callers) = self.repeats.absorb(tag as u32, decode(result)) {
-                        return Some(callers);
-                    }
-                }
                 callers => return Some(callers),
             }
         }

@@ -19,11 +19,17 @@ type Outcome = Result<EncodedReply, Failure>;
 struct Search {
     tag: u64,
     refusal: Outcome,
+    deadline_ms: Millis,
     is_one: bool,
-    /// For each operation, its first result if that has been found.
+    /// For each operation, its result if that has been found.
     values: Vec<Option<Value>>,
+    /// The command's own reads. They run once all its writes are known to have been made, and so see those.
+    own_reads: Ops,
     awaited: usize,
 }
+
+/// Operations, and their places in the command.
+type Ops = (Vec<usize>, Vec<Op>);
 
 #[derive(Default)]
 pub struct Repeats {
@@ -35,7 +41,8 @@ pub struct Repeats {
 }
 
 pub enum Verdict {
-    Final(Outcome),
+    /// A caller's tag and result.
+    Final(u64, Outcome),
     /// Each read's result must go to [`Repeats::absorb`] under its number, by this deadline.
     Read(Vec<(u32, Command)>, Millis),
 }
@@ -55,33 +62,36 @@ impl Repeats {
             Some((command, deadline_ms)) if is_for_size(&result) || result == Err(Failure::DiskFull) => {
                 self.search(tag, &command.decode(), result, deadline_ms)
             }
-            _ => Verdict::Final(result),
+            _ => Verdict::Final(tag, result),
         }
     }
 
     fn search(&mut self, tag: u64, command: &Command, refusal: Outcome, deadline_ms: Millis) -> Verdict {
-        let (mut tags, mut values) = (BTreeMap::<Bytes, (Vec<_>, Vec<_>)>::new(), Vec::new());
+        let (mut tags, mut values, mut own_reads) =
+            (BTreeMap::<Bytes, Ops>::new(), Vec::new(), Ops::default());
         for (place, op) in command.ops().iter().enumerate() {
             values.push(matches!(op, Op::Join(_)).then_some(Value::Ok));
             match once::recall(op) {
                 Some(recall) => tags.entry(group(recall.key()).into()).or_default().extend([(place, recall)]),
-                None if values[place].is_none() => return Verdict::Final(refusal),
-                None => {}
+                None if op.writes() => return Verdict::Final(tag, refusal),
+                None => own_reads.extend(values[place].is_none().then(|| (place, op.clone()))),
             }
         }
-        if tags.is_empty() || !command.watches().is_empty() {
-            return Verdict::Final(refusal);
-        }
         let is_one = matches!(command, Command::One(_));
-        let search = self.searches.insert(Search { tag, refusal, is_one, values, awaited: tags.len() });
-        let reads = tags.into_values().map(|(places, ops)| {
-            (self.reads.insert((search, places)) as u32, Command::Atomic { watches: Vec::new(), ops })
-        });
-        Verdict::Read(reads.collect(), deadline_ms)
+        let search =
+            self.searches.insert(Search { tag, refusal, deadline_ms, is_one, values, own_reads, awaited: 0 });
+        self.read(search, tags.into_values())
     }
 
-    /// Returns a caller's tag and result, once its last read has ended.
-    pub fn absorb(&mut self, read: u32, result: Result<Reply, Failure>) -> Option<(u64, Outcome)> {
+    fn read(&mut self, search: usize, each: impl IntoIterator<Item = Ops>) -> Verdict {
+        let reads = Vec::from_iter(each.into_iter().map(|(places, ops)| {
+            (self.reads.insert((search, places)) as u32, Command::Atomic { watches: Vec::new(), ops })
+        }));
+        self.searches[search].awaited += reads.len();
+        Verdict::Read(reads, self.searches[search].deadline_ms)
+    }
+
+    pub fn absorb(&mut self, read: u32, result: Result<Reply, Failure>) -> Verdict {
         let (place, places) = self.reads.remove(read as usize);
         let search = &mut self.searches[place];
         search.awaited -= 1;
@@ -96,12 +106,16 @@ impl Repeats {
             }
             _ => {}
         }
-        let Search { tag, refusal, is_one, values, .. } =
-            (search.awaited == 0).then(|| self.searches.remove(place))?;
+        let lacking = search.values.iter().filter(|value| value.is_none()).count();
+        if search.awaited > 0 || (lacking > 0 && lacking == search.own_reads.0.len()) {
+            let own_reads = (search.awaited == 0).then(|| std::mem::take(&mut search.own_reads));
+            return self.read(place, own_reads);
+        }
+        let Search { tag, refusal, is_one, values, .. } = self.searches.remove(place);
         let first = Option::<Vec<_>>::from_iter(values).and_then(|mut values| {
             if is_one { values.pop().map(Reply::One) } else { Some(Reply::Each(values)) }
         });
-        Some((tag, first.map_or(refusal, |reply| Ok(reply.into()))))
+        Verdict::Final(tag, first.map_or(refusal, |reply| Ok(reply.into())))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The bounds on what one client can make a router hold or do.
 
+use std::ops::RangeInclusive;
+
 use countersign_types::Millis;
 use countersign_types::rate::Rate;
 
@@ -120,8 +122,9 @@ pub(crate) const MAX_WATCHED_KEYS: usize = 1024;
 
 /// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.
 pub(crate) const MAX_SCAN_KEYS: u64 = 10_000;
-/// For a user whose keys lie among others, it reads so many at a time. Only many tags together can then use up that bound.
-pub(crate) const SCATTERED_PAGE_KEYS: u64 = MAX_SCAN_KEYS / 20;
+/// For a user whose keys lie among others, it reads this many pages of random sizes. Only many tags together can use those up.
+pub(crate) const SCATTERED_PAGES: u32 = 20;
+pub(crate) const SCATTERED_PAGE_KEYS: RangeInclusive<u64> = 100..=MAX_SCAN_KEYS / SCATTERED_PAGES as u64;
 /// One `SCAN` visits no more ranges than this, so that it answers in time even if they are all empty.
 pub(crate) const MAX_SCAN_PAGES: u32 = 64;
 /// `DBSIZE` counts no more keys than this, which takes a second or two.

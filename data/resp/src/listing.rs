@@ -3,13 +3,13 @@
 use countersign_kv::{MAX_REPLY_BYTES, item_bytes};
 use countersign_types::command::{Command, Fault};
 use countersign_types::encoded::{Buffer, Pairs};
-use countersign_types::{Bytes, Span, keys};
+use countersign_types::{Bytes, Hash, Span, keys};
 
 use crate::cursors::Cursors;
 use crate::frame::{Frame, blob};
 use crate::glob::Glob;
 use crate::job::Step;
-use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES, SCATTERED_PAGE_KEYS};
+use crate::limits::{LARGE_REPLY_BYTES, MAX_SCAN_KEYS, MAX_SCAN_PAGES, SCATTERED_PAGE_KEYS, SCATTERED_PAGES};
 use crate::user::{Keys, User};
 
 /// The room that a listing takes before it has found anything.
@@ -97,8 +97,8 @@ pub(crate) struct Scan {
     pub(crate) allowed: Keys,
     pattern: Option<Glob>,
     keys_left: u64,
-    /// How many it has read, allowed or not.
-    read: u64,
+    /// It differs for each scan, and no client can guess it.
+    secret: Hash,
     pages_left: u32,
     matches: Found,
     bytes: usize,
@@ -106,7 +106,7 @@ pub(crate) struct Scan {
 
 impl Scan {
     /// Reads only from `start` on, within the user's keys and under the pattern's literal prefix.
-    pub(crate) fn new(start: Bytes, user: &User, pattern: Option<Glob>, count: u64) -> Self {
+    pub(crate) fn new(start: Bytes, user: &User, pattern: Option<Glob>, count: u64, secret: Hash) -> Self {
         let allowed = user.keys();
         let prefixed = Span::prefixed(pattern.as_ref().map_or(&[], Glob::prefix));
         let wanted = prefixed.intersection(&Span { start, end: None });
@@ -117,28 +117,32 @@ impl Scan {
                 .filter_map(|span| allowed.skip_others(span))
                 .collect(),
             user_name: user.name.clone(),
+            pages_left: if allowed.are_scattered() { SCATTERED_PAGES } else { MAX_SCAN_PAGES },
             allowed,
             pattern,
             keys_left: count.min(MAX_SCAN_KEYS),
-            read: 0,
-            pages_left: MAX_SCAN_PAGES,
+            secret,
             matches: Found::new(),
             bytes: 0,
         }
     }
 
     pub(crate) fn step(&mut self, cursors: &Cursors) -> Step {
-        let may_read = self.keys_left > 0
-            && self.read < MAX_SCAN_KEYS
-            && self.pages_left > 0
-            && self.bytes < MAX_REPLY_BYTES;
-        let limit = if self.allowed.are_scattered() { SCATTERED_PAGE_KEYS } else { self.keys_left };
+        let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
         match self.unread.last() {
-            Some(span) if may_read => {
-                Step::Send(page(span.clone(), false, limit.min(MAX_SCAN_KEYS - self.read), false))
-            }
+            Some(span) if may_read => Step::Send(page(span.clone(), false, self.page_keys(), false)),
             _ => Step::Done(self.reply(cursors)),
         }
+    }
+
+    /// If a scan among others' keys read a known number, a user could count them by where it ends among its own.
+    fn page_keys(&self) -> u64 {
+        if !self.allowed.are_scattered() {
+            return self.keys_left;
+        }
+        let Hash([low, high, ..]) = Hash::of("page of a scan", &(self.secret, self.pages_left));
+        let (least, most) = SCATTERED_PAGE_KEYS.into_inner();
+        most - u64::from(u16::from_le_bytes([low, high])) % (most - least)
     }
 
     /// What it has found so far, and a cursor for the rest.
@@ -148,7 +152,6 @@ impl Scan {
     }
 
     pub(crate) fn absorb(&mut self, pairs: Pairs, mut rest: Option<Span>, cursors: &Cursors) -> Step {
-        self.read += pairs.len() as u64;
         self.pages_left -= 1;
         self.bytes += pairs.iter().map(|(key, _)| item_bytes(key)).sum::<usize>();
         let end = self.unread.pop().and_then(|span| span.end);

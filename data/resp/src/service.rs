@@ -2,9 +2,9 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
-use countersign_types::Millis;
+use countersign_types::{Hash, Millis};
 use foldhash::fast::FixedState;
 
 use crate::access::{AccessLog, Record};
@@ -33,6 +33,8 @@ pub struct Service {
     pub(crate) cursors: Cursors,
     pub(crate) hasher: FixedState,
     connections: Arc<AtomicI64>,
+    /// Counts on from the seed.
+    secrets: Arc<AtomicU64>,
     pub(crate) refused: u64,
     pub(crate) spare_buffers: Vec<Vec<u8>>,
 }
@@ -54,6 +56,7 @@ impl Service {
             cursors: Cursors::new(hasher.hash_one("cursors")),
             hasher,
             connections: Arc::default(),
+            secrets: Arc::new(seed.into()),
             refused: 0,
             spare_buffers: Vec::new(),
         }
@@ -100,6 +103,10 @@ impl Service {
 
     pub(crate) fn authenticate(&self, name: &[u8], password: &[u8]) -> Option<Arc<User>> {
         self.users.iter().find(|user| user.name.as_bytes() == name && user.has_password(password)).cloned()
+    }
+
+    pub(crate) fn next_secret(&self) -> Hash {
+        Hash::of("secret of a service", &self.secrets.fetch_add(1, Ordering::Relaxed))
     }
 
     pub(crate) fn next_connection_id(&mut self) -> i64 {

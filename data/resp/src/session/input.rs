@@ -42,7 +42,7 @@ impl Session {
         mut input: &'a [u8],
     ) -> &'a [u8] {
         let arrived_ms = self.input_began_ms(arrived_ms);
-        self.note_input(service, input.len(), arrived_ms);
+        self.note_input(service, input.len());
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
@@ -51,6 +51,9 @@ impl Session {
             // A waiting request may yet log in, or open a transaction.
             let is_settled =
                 self.waiting.is_empty() && self.parts.scattering.is_none() && !self.transaction.is_open();
+            if !parser.is_midway() && !input.is_empty() {
+                self.pace.newest_ms = arrived_ms;
+            }
             let (command, request, bytes) = match parser.next(&mut input, max_bytes) {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {

@@ -52,8 +52,8 @@ pub(super) struct Pace {
     /// When input last came, and when output last left.
     read_ms: Millis,
     written_ms: Millis,
-    /// When that input's time began.
-    newest_ms: Millis,
+    /// When the time of the newest request began, with its first byte.
+    pub(super) newest_ms: Millis,
     /// The bytes that have come since input last found the session at rest.
     pipeline_bytes: usize,
     /// When the last two requests failed that had used up their time, the earlier first.
@@ -234,7 +234,7 @@ impl Session {
     }
 
     #[inline]
-    pub(super) fn note_input(&mut self, service: &Service, bytes: usize, began_ms: Millis) {
+    pub(super) fn note_input(&mut self, service: &Service, bytes: usize) {
         self.pace.room = service.room;
         if bytes == 0 {
             return;
@@ -243,7 +243,7 @@ impl Session {
             self.pace.pipeline_bytes = 0;
         }
         self.pace.pipeline_bytes += bytes;
-        (self.pace.read_ms, self.pace.newest_ms) = (service.now_ms, began_ms);
+        self.pace.read_ms = service.now_ms;
     }
 
     #[inline]
@@ -258,12 +258,15 @@ impl Session {
     }
 
     /// Whether the rest of a pipeline may yet come, though its input has stalled. Between two requests that looks the same as
-    /// its end, so a long pipeline gets all the time that its last reply can wait.
+    /// its end, so a long pipeline gets all the time that its last reply can wait. That is unknown if its client times
+    /// it whole, since it may have begun at any earlier request.
     pub fn may_go_on(&self, now_ms: Millis) -> bool {
         match self.parser.is_midway() {
             true => now_ms < self.pace.read_ms + HUNG_CLIENT_MS,
             false => {
-                self.pace.pipeline_bytes >= ONE_PIECE_BYTES && !self.is_too_late(self.pace.newest_ms, now_ms)
+                self.pace.pipeline_bytes >= ONE_PIECE_BYTES
+                    && !self.login.library.times_whole_pipelines()
+                    && !self.is_too_late(self.pace.newest_ms, now_ms)
             }
         }
     }

@@ -235,7 +235,7 @@ impl Session {
                 "invalid cursor: it is too old, or from another router or user; scan again from 0",
             )
         })?;
-        let mut scan = Box::new(Scan::new(start, user, pattern, count));
+        let mut scan = Box::new(Scan::new(start, user, pattern, count, service.next_secret()));
         let first = scan.step(&service.cursors);
         start_listing(first, Task::Scan(scan))
     }

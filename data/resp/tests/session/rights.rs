@@ -156,3 +156,12 @@ fn a_listing_does_not_name_anothers_disputed_key() {
         assert!(reply.starts_with("-DISPUTED") && !reply.contains("secret"), "{reply}");
     }
 }
+
+#[test]
+fn where_a_scan_ends_among_its_users_keys_does_not_count_the_others() {
+    let mut world = World::new();
+    (0..10_000).for_each(|number| drop(world.call(&format!("SET {{c}}p{number} v"))));
+    world.service.set_users(only(&["{*}p"]));
+    let lengths = Vec::from_iter((0..20).map(|_| scanned(&world.call("SCAN 0 COUNT 10000")).1.len()));
+    assert!(lengths.iter().max().unwrap() - lengths.iter().min().unwrap() > 1_000, "{lengths:?}");
+}

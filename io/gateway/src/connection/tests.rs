@@ -1,5 +1,6 @@
 use std::io::Read;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use countersign_testkit::{PATIENCE, eventually};
 use countersign_types::Failure;
@@ -472,4 +473,37 @@ fn a_reader_cannot_keep_its_memory_by_trickling() {
         }
         assert_eq!(pair.connection.may_be_evicted(HUNG_CLIENT_MS), is_evicted, "{first:?}");
     }
+}
+
+#[test]
+fn a_stop_holds_no_reply_past_the_timer_of_a_client_on_a_slow_link() {
+    let large = format!("SET a {}\r\n", "v".repeat(5_000));
+    for (name, input) in [("go-redis(,go1.26)", writes(400)), ("redis-py", large)] {
+        let mut pair = Pair::of(name, "9.22.0");
+        let mut packets = input.as_bytes().chunks(input.len().div_ceil(25));
+        for now_ms in (0..=4_000).step_by(100) {
+            pair.send(str::from_utf8(packets.next().unwrap_or_default()).unwrap());
+            if now_ms == 2_000 {
+                pair.connection.stop(now_ms);
+            }
+            pair.turn(now_ms);
+        }
+        assert_eq!(pair.replies(), input.lines().count(), "{name}");
+    }
+}
+
+#[test]
+fn what_tls_keeps_counts_as_the_connections_memory() {
+    #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
+    let builder =
+        rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = builder.with_cert_resolver(Arc::new(rustls::server::ResolvesServerCertUsingSni::new()));
+    let mut pair = Pair::new();
+    pair.turn(0);
+    pair.connection.stream = Stream::accepted(pair.connection.stream.socket, Some(config.into())).unwrap();
+    // Half of a record of 8 KiB.
+    pair.send(&format!("\x16\x03\x01\x20\x00{}", "x".repeat(4 << 10)));
+    pair.read();
+    assert!(pair.connection.buffered_bytes() > 4 << 10);
 }

@@ -13,6 +13,14 @@ fn a_repeat_across_tags_gets_its_first_reply_from_full_disks() {
     assert_eq!([("1", 30), ("2", 500)].map(|(id, amount)| cluster.ask(1, pay(id, amount))), first);
     assert_eq!(cluster.ask(1, pay("1", 31)), Ok(Reply::One(Value::Fault(Fault::IdReused))));
     assert_eq!(cluster.ask(1, pay("3", 30)), Err(Failure::DiskFull));
+    let among_reads = |id| {
+        Command::transaction(Vec::new(), [get(ALICE).ops(), pay(id, 30).ops(), get(BANK).ops()].concat())
+    };
+    let values = vec![Value::Bytes(bytes("70")), Value::Balances(vec![70, 130]), Value::Bytes(bytes("130"))];
+    assert_eq!(
+        ["1", "3"].map(|id| cluster.ask(1, among_reads(id))),
+        [Ok(Reply::Each(values)), Err(Failure::DiskFull)]
+    );
     assert_balances(&mut cluster, [70, 130]);
 }
 
