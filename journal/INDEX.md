@@ -28,6 +28,7 @@
 - [Tests that failed only sometimes](decisions/steady-tests.md). The cause of each, and checkpoints that are paced by merging.
 - [Stray messages, and one source's word](decisions/stray-messages.md). Screen every message for its key, its head and its question, and agree each shown field by itself.
 - [Cutting the manual](decisions/the-manual.md). A page keeps what a reader acts on or must believe, and the code keeps its own numbers.
+- [What two faults, or trusted keys, can still lose](decisions/what-two-faults-can-lose.md). For each loss that the threat model admits: why no fix exists, or which is left to try. These are arguments, and none was modelled.
 - [Full disks, polls of voters and test clusters: what was merged](decisions/what-was-merged.md). The second voter's signature and the start of a role are now written once. Three wider merges each made the code longer, and are kept as patches.
 
 ## Decisions: links and operators
@@ -147,6 +148,7 @@
 - [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.
 - [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
+- [Counting a restore's batches](decisions/counting-a-restores-batches.md). Each batch of a restore changes its keys' stage, so a range that goes back is noticed whatever made it do so.
 - [Sending entries while the leader syncs them](decisions/early-entries.md). In a small cluster, followers write an entry at once and promise it only on the leader's word. A write then waits for one sync's time, and not for two.
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
 - [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
@@ -155,14 +157,17 @@
 - [A leader that lies](decisions/lying-nodes.md). Seals, receipts and followers that ask each other, and why no second is fixed. **Later reversed in part.** Followers no longer ask each other, and a range keeps one history.
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
 - [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
+- [How a logged entry keeps its meaning](decisions/meanings.md). An entry is judged by the highest meaning that its log has stated so far, and every earlier meaning stays in the code.
 - [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
 - [No repair waits needlessly](decisions/no-needless-waits.md). Moves avoid nodes that are down, writers are rationed for a very slow copy, and a large map can be fetched.
 - [A copy that is behind applies nothing on trust](decisions/nothing-on-trust.md). A laggard applies only entries whose hash its creditors have shown. Missed entries carry hashes, and a preview stands in for a creditor that has died.
 - [Rebuilding an old disk's copies in place](decisions/old-disks.md). Every copy recovers at every start, and is rebuilt in place. **Later reversed in part.** Starts have ids, and a clean stop spares the wait.
+- [Which archive the nodes' records belong to](decisions/one-archive.md). An archive that lacks what nodes have already released is not theirs, and its feeder refuses to go on.
 - [One way to compare copies, and the last second source](decisions/one-comparison.md). Manifests settle every doubt, and a sole holder keeps the entries that make a second source.
 - [One cost decides who leads](decisions/one-cost.md). A mean wait that fades, in place of three measures and handover for load. Giving way by lateness is not measured.
 - [One history under a node that lies](decisions/one-history.md). No copy backs an answer until the other voters have promised the same hash, noted it, or been found silent. Why not a notary, and why the leader now syncs before it sends.
 - [Our own Raft, with effects in the log](decisions/own-raft.md). No Raft library; effects in the log. **Later reversed in part.** The log now holds commands, which every copy works out, and the store has views of one moment.
+- [Proving that a beat is fresh](decisions/proving-a-beat-fresh.md). A planned switch waits for a beat that was closed after a manifest which it saw missing, so no clock decides.
 - [Reads that account for the third copy](decisions/read-leases.md). Owed writes, and leases from the voters that a read does not ask.
 - [Reads and snapshots in one order](decisions/reads-and-snapshots-in-one-order.md). From a snapshot's hold until its opening entry has passed, a copy answers reads only through the log. Followers do so too, because the leader may lie.
 - [Reads in place, from a cache of two visits](decisions/reads-in-place.md). A row cache of two visits, and a short path for plain reads. **Not met:** a read's budget.
@@ -185,6 +190,7 @@
 - [Who asks the second copy](decisions/two-copies.md). The router asks both at once, and what that costs.
 - [A node that runs and cannot be reached](decisions/unreachable-nodes.md). Routers complain, and leaders hand over.
 - [Going on at once without a killed node](decisions/waived-leases.md). A router waives its leases for a node whose link closes, and nodes act on that without waiting for a tick. A kill costs a few round trips again, and not 0.75 s.
+- [What the feed cannot promise](decisions/what-the-feed-cannot-promise.md). Four limits of the feed's order and of its keys: what was narrowed, and why the rest has no fix.
 - [Whose session it is](decisions/whose-session.md). A session belongs to one member, floors are kept for each, and readers have none. No date decides which writes count.
 - [Repair gives way to clients](decisions/yielding-to-clients.md). Repair slows while requests queue.
 
@@ -275,24 +281,38 @@
 - [`backup create` exited 0 with no backup](bugs/backups/backup-exits-0-unfinished.md)
 - [An incremental backup built on a base whose parts were cut short](bugs/backups/base-cut-short.md)
 - [One missing piece kept a standby closed](bugs/backups/damaged-beat-blocks-promotion.md)
+- [Searches of the archive assumed that its dates ascend](bugs/backups/dates-that-go-back.md)
 - [A router that dies while it makes a snapshot can leave it open](bugs/backups/dead-router-leaves-snapshot.md)
 - [A dropped recipient could read balances from later backups](bugs/backups/dropped-recipient-reads-backup.md)
+- [A dropped snapshot could be read again](bugs/backups/dropped-snapshot-comes-back.md)
 - [An epoch on a log that was behind brought a revoked key back](bugs/backups/epoch-restores-revoked-key.md)
 - [Snapshots that are repeated in an outage blame sound ranges](bugs/backups/first-drops-fill-window.md)
 - [A restore went on although a range had not closed its keys](bugs/backups/full-list-leaves-keys-open.md)
+- [A full tag or a nearly full disk stopped a standby](bugs/backups/full-tag-stops-standby.md)
+- [Giving up a few keys erased a standby](bugs/backups/give-up-erases-standby.md)
 - [`restore --give-up` reported what it had not done](bugs/backups/give-up-reports-unchanged.md)
 - [Restored ids expired before their keys were served](bugs/backups/ids-expire-in-unfinished-restore.md)
 - [A run that woke late rewrote a finished backup](bugs/backups/late-run-rewrites-finished-backup.md)
 - [Drops of refused snapshots kept new commands from asking any range](bugs/backups/lingering-drops-fill-window.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](bugs/backups/listing-stretches-snapshots.md)
 - [A bucket with Object Lock refused every backup](bugs/backups/locked-bucket-refuses-backup.md)
+- [A purge with a long bound stopped a restore under a prefix](bugs/backups/long-purge-stops-restore.md)
 - [A lost range with binary bounds could not be restored](bugs/backups/lost-binary-range-unrestorable.md)
 - [A range that lost every copy could never be restored](bugs/backups/lost-range-ends-backups.md)
 - [A merge during a backup let the upper range's ids expire](bugs/backups/merge-during-backup-drops-ids.md)
 - [A merge could leave a restore that no one could give up](bugs/backups/merge-overfills-closed-keys.md)
+- [A standby applied a beat twice after feeders went on from a mirror](bugs/backups/mirror-makes-standby-add-twice.md)
+- [Damage that a promotion does not need blocked it](bugs/backups/needless-damage-blocks-promotion.md)
 - [One failed request stopped a backup to S3](bugs/backups/one-s3-fault-stops-backup.md)
+- [A planned switch trusted the feeder's date](bugs/backups/planned-switch-trusts-date.md)
+- [A promotion does not stop the first cluster](bugs/backups/promotion-leaves-first-cluster-serving.md)
+- [A restore beside a rebuild succeeded with keys missing](bugs/backups/rebuild-holes-restore.md)
+- [A rebuild opened a standby, or closed a promoted range for good](bugs/backups/rebuild-opens-or-closes-standby.md)
+- [A refused promotion ended following for good](bugs/backups/refused-promotion-ends-following.md)
 - [A snapshot that was refused stayed open](bugs/backups/refused-snapshot-stays.md)
 - [A restore dropped keys that begin `countersign:unfinished-restore`](bugs/backups/reserved-prefix-dropped.md)
+- [A restore or a promotion served half of another restore](bugs/backups/restore-holds-half-a-restore.md)
+- [A restore to a time lacked a whole stall of the feed](bugs/backups/restore-lacks-held-up-writes.md)
 - [A restore over a slow link never ends](bugs/backups/restore-slow-link.md)
 - [`--resume --encrypt-to` passed for a finished backup that was not encrypted](bugs/backups/resume-ignores-encryption.md)
 - [A resumed restore kept rows from a damaged download](bugs/backups/resumed-restore-keeps-damaged-rows.md)
@@ -301,10 +321,12 @@
 - [Listings of a snapshot that never answered](bugs/backups/snapshot-listing-scans-old-values.md)
 - [Small writes over large values stopped a node's writes under a snapshot](bugs/backups/snapshot-overwrites-stall-writes.md)
 - [An open snapshot saturated nodes with many ranges](bugs/backups/snapshot-saturates-nodes.md)
+- [A copy opened a snapshot under another id than its leader](bugs/backups/snapshot-under-another-id.md)
 - [New snapshots made a purge begin again](bugs/backups/snapshots-restart-purge.md)
 - [Regular short snapshots kept ids from expiring](bugs/backups/snapshots-stop-id-clock.md)
 - [Stopped backups ended a running one's snapshot](bugs/backups/stopped-backups-evict-running-one.md)
 - [A snapshot outlived its time for good](bugs/backups/tick-starves-sweep.md)
+- [The guard against torn transactions missed deletes, standbys and backups](bugs/backups/torn-guard-misses-transactions.md)
 - [`backup verify` could not tell whether a spare manifest should be there](bugs/backups/verify-misjudges-missing-spare.md)
 - [`verify` passed a backup whose signature was damaged](bugs/backups/verify-skips-signature.md)
 - [`backup verify` passed a damaged spare manifest](bugs/backups/verify-skips-spare.md)
@@ -313,6 +335,7 @@
 
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
+- [One gap turned off a seed's checks of the feed](bugs/checks/one-gap-blinds-feed-checks.md)
 - [The drill `redirect` blamed a router for asking a new copy](bugs/checks/redirect-to-a-new-copy.md)
 - [Tests on real processes that raced their own set-up](bugs/checks/tests-that-raced.md)
 
@@ -337,6 +360,7 @@
 - [A range that was down made a busy one forget its replies](bugs/clients/down-range-sheds-replies.md)
 - [One duplicate failed most of an add-only user's pipeline](bugs/clients/duplicate-record-fails-bulk-load.md)
 - [The embedded client refused a burst after a second](bugs/clients/embedded-burst-refused.md)
+- [An emptied tag went on giving TAGFULL](bugs/clients/emptied-tag-stays-full.md)
 - [A repeat that wrote nothing ran without its `WATCH`](bugs/clients/empty-exec-loses-watch.md)
 - [A descending page of an empty span found no range](bugs/clients/empty-page-finds-no-range.md)
 - [redis-rs takes an aborted transaction for done, after a read has failed under `WATCH`](bugs/clients/failed-read-leaves-watch.md)
@@ -344,8 +368,10 @@
 - [The feed lacked pipelined `SET`s of one key](bugs/clients/feed-lacks-replaced-sets.md)
 - [One full follower failed a router's writes](bugs/clients/full-follower-blocks-renumbering.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](bugs/clients/full-tag-refuses-repeat.md)
+- [A transaction of 2,601 keys is refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
+- [After a failover, a `Lock` waited behind the reads that waited for it](bugs/clients/lock-waits-for-its-own-waiters.md)
 - [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
 - [The manual was wrong about `MGET`, `EXISTS` and `DEL` beyond the limits](bugs/clients/long-delete-in-one-tag-refused.md)
 - [One command with long keys got others' writes refused by a slow log](bugs/clients/long-keys-fail-slow-log.md)
@@ -362,22 +388,27 @@
 - [A watched `EXEC` that failed for overload swallowed the replies behind it](bugs/clients/overloaded-exec-swallows-replies.md)
 - [A follower gave no disclaimer for a write that it was about to forget](bugs/clients/past-wrong-date-fails-writes.md)
 - [A write took effect with some of its keys missing from the access log](bugs/clients/paused-log-loses-writes.md)
+- [Payments between distant sites starved reads of a busy balance](bugs/clients/payments-starve-reads.md)
 - [A pipeline of commands that cross ranges was refused in an idle cluster](bugs/clients/pipeline-of-purges-refused.md)
 - [Pipelined deletes removed keys that were never logged](bugs/clients/pipelined-delete-unlogged.md)
 - [A watched transaction that only reads runs unguarded at its third repeat](bugs/clients/pipelined-watch-ends-aborts.md)
 - [COMMAND in a full transaction stalled a router](bugs/clients/queued-command-stalls-router.md)
 - [A pipeline that read each key before and after writing it was refused](bugs/clients/read-back-pipeline-refused.md)
+- [A read-only user kept a router short of memory for good](bugs/clients/reader-holds-router-memory-for-good.md)
 - [A reader's key reached routers' sessions, and the feed's stamps](bugs/clients/readers-key-reaches-sessions.md)
 - [A few refused requests filled the access log's disk](bugs/clients/refusal-floods-log.md)
-- [A burst of refusals gets others' writes refused on a slow log](bugs/clients/refusals-fail-slow-log.md)
+- [A burst of refusals got others' writes refused on a slow log](bugs/clients/refusals-fail-slow-log.md)
 - [A failed WATCH was forgotten, or never let go](bugs/clients/refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](bugs/clients/refused-watch-spoils-pool.md)
 - [A removed user went on reading new values](bugs/clients/removed-user-reads-later-writes.md)
 - [A write could run twice under a new number](bugs/clients/renumbered-write.md)
 - [A repeat of a write that had been made got `ERR` or `DISKFULL`](bugs/clients/repeat-across-tags-gets-err.md)
+- [A repeat still got `ERR` if its transaction also had a read](bugs/clients/repeat-beside-read-gets-err.md)
 - [A `SCAN` that repeated `MATCH` stalled a router's thread](bugs/clients/repeated-match-stalls-router.md)
 - [A repeated refusal got an honest leader reported](bugs/clients/repeated-refusal-blames-leader.md)
 - [A transaction that was sent again ran without its `WATCH`](bugs/clients/resent-exec-loses-watch.md)
+- [A router took gigabytes beyond its bound on memory](bugs/clients/router-memory-goes-uncounted.md)
+- [A user who may write could still spell out others' tags with `SCAN`](bugs/clients/scan-counts-spell-others-tags.md)
 - [`SCAN` let a user with a `{*}` prefix spell out other keys' names](bugs/clients/scan-reveals-others-keys.md)
 - [The example settlement account lost a posting with a fractional date](bugs/clients/settlement-float-date.md)
 - [A router that ran short of memory skipped a value twice](bugs/clients/short-memory-swallows-commands.md)
@@ -390,6 +421,7 @@
 - [A log that was read slowly stalled all of a router's clients](bugs/clients/slow-log-stalls-router.md)
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
+- [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
 - [In a long pipeline a delete still overtook a write that got TAGFULL](bugs/clients/tagfull-overtaken-in-long-pipeline.md)
 - [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](bugs/clients/tagfull-overtaken.md)
 - [`TAGFULL` outlasted both of its cures](bugs/clients/tagfull-sticks.md)
@@ -399,9 +431,11 @@
 - [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
 - [A read of several tags was limited by what their range held](bugs/clients/wide-read-limited-by-range.md)
 - [Three small faults of a session](bugs/clients/write-once-refusal-unlogged.md)
+- [A wrong date starved payments or listings](bugs/clients/wrong-date-starves-payments.md)
 
 ## Bugs: command log
 
+- [A backlog kept purges and users out of the audit, while `health` was ok](bugs/command-log/backlog-hides-records.md)
 - [An honest coordinator signed too large a batch, and never balanced](bugs/command-log/balance-batch-too-large.md)
 - [A coordinator that ordered repairs as fast as it could was dismissed](bugs/command-log/busy-coordinator-dismissed.md)
 - [A clean stop proved nothing after two approvers were replaced](bugs/command-log/clean-stop-unproved-after-new-approvers.md)
@@ -410,6 +444,7 @@
 - [A revoked approver's share blocked every later draw](bugs/command-log/draw-stuck-after-revoke.md)
 - [An approver that caught up reported drift](bugs/command-log/drift-after-catching-up.md)
 - [An approver on an empty disk stays at block 0 if two others' keys were replaced first](bugs/command-log/empty-approver-misses-new-keys.md)
+- [For a day after a hold, a coordinator could send repairs outside their windows](bugs/command-log/ended-hold-lets-coordinator-leave-window.md)
 - [An epoch was drafted on an empty log, beside an approver that had all of it](bugs/command-log/epoch-draft-drops-whole-log.md)
 - [An epoch was drafted although no node had answered](bugs/command-log/epoch-drafted-unheard.md)
 - [After an epoch, the map lacked ranges for good](bugs/command-log/epoch-forgets-split-ranges.md)
@@ -443,6 +478,7 @@
 - [Replaced batches hid the report of a flood](bugs/command-log/replaced-batches-hide-flood.md)
 - [Ordinary restarts raised `late-statement` against honest nodes](bugs/command-log/restart-raises-late-statement.md)
 - [Restarts amid purges had a node accused of `flood`](bugs/command-log/restarts-during-purges-flood.md)
+- [Former keys filled the charter, and then no key could be revoked](bugs/command-log/rotations-fill-charter.md)
 - [With the approvers down, a router that started got no map](bugs/command-log/router-needs-nodes-at-one-block.md)
 - [A stalled log got an honest coordinator reported](bugs/command-log/stalled-log-blames-coordinator.md)
 - [Three approvers on empty disks began the log again, and `audit` passed it](bugs/command-log/three-empty-approvers-restart-log.md)
@@ -470,10 +506,12 @@
 - [A refill near the margin began again without end](bugs/disks/image-restarts-near-full.md)
 - [Long keys take a node past its `--memory`](bugs/disks/long-keys-memory.md)
 - [A node whose memory was lowered passes it as it replays its log](bugs/disks/long-log-memory.md)
+- [A lost page of replies kept a node from starting](bugs/disks/lost-page-stops-a-start.md)
 - [Large deletes came faster than a full disk could drop them](bugs/disks/many-deletes-outrun-merges.md)
 - [A start with 36,000 copies on a node took up to minutes](bugs/disks/many-ranges-start-slowly.md)
 - [A range stopped when its followers' memory was cut during an outage](bugs/disks/memory-cut-in-outage.md)
 - [A small node passes its memory while it catches up](bugs/disks/memory-while-catching-up.md). A copy that catches up beside a dead voter hoards up to 12 MiB of entries, and each checkpoint saves them as one row. A node of 128 MiB reached 163.
+- [More memory unpacked the tables, and filled every disk](bugs/disks/more-memory-fills-disks.md)
 - [A file under the old key returns after a conversion](bugs/disks/old-key-returns-after-conversion.md)
 - [Reads that worked hid one that hung](bugs/disks/one-table-hangs.md)
 - [Rows that shorter ones replaced kept their space](bugs/disks/overwritten-space.md)
@@ -484,6 +522,7 @@
 - [A leader whose disk read slowly went on leading](bugs/disks/slow-reads-keep-leader.md)
 - [A lost or old store passed for a sound disk](bugs/disks/store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](bugs/disks/store-sync-hangs.md)
+- [Transactions that only deleted or read used up a full disk's reserve](bugs/disks/transactions-use-up-the-reserve.md)
 - [A table that an earlier release wrote out of order stops its node for good](bugs/disks/unsorted-table-stops-node.md)
 - [Salvaging a table that was out of order lost other ranges' rows](bugs/disks/unsorted-tables-lose-other-ranges.md)
 - [A bulk load left small disks full for good](bugs/disks/writes-use-up-reserve.md)
@@ -491,6 +530,8 @@
 
 ## Bugs: disputes
 
+- [A restart or a merge forgot that a copy had been found wrong](bugs/disputes/accusation-forgotten.md)
+- [An altered balance escaped every comparison](bugs/disputes/altered-lookup-escapes-comparisons.md)
 - [A value that was altered in the leader's cache made its key unreadable](bugs/disputes/cached-row-altered.md)
 - [One cut link made a copy the "only" source](bugs/disputes/cut-makes-single-source.md)
 - [Damage before a split left the upper half trusted](bugs/disputes/damaged-before-split.md)
@@ -511,13 +552,26 @@
 - [A node that missed a settlement kept its version for good](bugs/disputes/settled-version-blocks-erasure.md)
 - [A lying leader could use a settlement twice](bugs/disputes/settlement-used-twice.md)
 - [One copy's altered value was served](bugs/disputes/single-source-altered.md)
+- [A snapshot during a dispute parted a range's clocks](bugs/disputes/snapshot-parts-clocks.md)
 - [A split made a sound copy lose a vote](bugs/disputes/split-copies-disputed-list.md)
 - [After a split, `disputes` invented the version "absent"](bugs/disputes/split-shows-absent-version.md)
 - [A key that was wrong on the leader waited for its whole range to be hashed](bugs/disputes/wrong-leader-holds-its-key.md)
 
 ## Bugs: feed
 
+- [A busy beat of small writes lost records with no gap](bugs/feed/busy-beat-loses-records.md)
+- [Consumers grew a feeder by gigabytes, or never passed a long beat](bugs/feed/consumers-outgrow-feeder.md)
+- [Consumers skipped records unawares, in three ways](bugs/feed/consumers-skip-records.md)
+- [`status` and `health` knew nothing of feeders](bugs/feed/feeders-not-watched.md)
+- [Feeders and spares that never went on](bugs/feed/feeders-that-never-go-on.md)
+- [The lag read seconds when it was a minute, and `health` knew of no gap](bugs/feed/lag-and-gaps-unseen.md)
 - [A range that had absorbed hundreds lost records in every beat](bugs/feed/merged-range-loses-records.md)
+- [An outage gave a gap for records that every node had](bugs/feed/outage-gives-false-gap.md)
+- [A user was shown a wider `DELRANGE` than had run](bugs/feed/purge-shown-too-wide.md)
+- [A range went back after two lost disks, and the feed had no gap](bugs/feed/range-goes-back-with-no-gap.md)
+- [Retired nodes erased records that were not archived](bugs/feed/retirement-erases-records.md)
+- [A settlement undid half of a payment in the feed](bugs/feed/ruling-undoes-payment.md)
+- [A second archive took records from the real one](bugs/feed/second-archive-takes-records.md)
 
 ## Bugs: links
 
@@ -537,6 +591,7 @@
 - [An alert that had been shown was gone after a restart](bugs/operators/alert-lost-in-restart.md)
 - [New approvers knew nothing of earlier alerts](bugs/operators/alerts-lost-with-disks.md)
 - [Past 256 alerts of a kind, new ones were hidden](bugs/operators/alerts-past-256-hidden.md)
+- [One `draft apply` of four new approvers lost the command log's history](bugs/operators/apply-of-new-approvers-loses-log.md)
 - [`can-stop` counted on a node with a bad sector](bugs/operators/can-stop-counts-bad-sector.md)
 - [`can-stop` counted on a router that reached no node](bugs/operators/can-stop-counts-cut-off-router.md)
 - [`can-stop` counted a router that had just hung](bugs/operators/can-stop-counts-hung-router.md)
@@ -546,22 +601,26 @@
 - [The console drew a key's spaces as one](bugs/operators/console-key-spaces.md)
 - [The console made a file that was named after a password](bugs/operators/console-makes-password-a-file.md)
 - [The console said more of a repair than it knew](bugs/operators/console-says-too-much.md)
+- [`dev` never said that a resumed standby was ready](bugs/operators/dev-never-ready-for-a-standby.md)
 - [`draft` gave up on approvers that were starting](bugs/operators/draft-beats-starting-approver.md)
 - [An approver that caught up accused a new key of the old key's offence](bugs/operators/ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](bugs/operators/epoch-at-genesis-misleads-tools.md)
 - [An export replaced an earlier file](bugs/operators/export-replaces-file.md)
 - [`charter --fetch` kept an amendment that the log had refused](bugs/operators/fetch-keeps-refused-amendment.md)
+- [The first step of a rotation waited for nothing](bugs/operators/first-step-waits-for-nothing.md)
 - [A key that was given in place of its file was printed](bugs/operators/key-as-argument-printed.md)
 - [`health` said ok about a router that had trouble with its files](bugs/operators/long-reload-error-hides-router.md)
 - [A command whose result was lost exited with 0](bugs/operators/lost-output-exits-0.md)
 - [A new accusation was shown as ended](bugs/operators/new-accusation-shown-as-ended.md)
 - [`health` blamed a silent node while every node ran](bugs/operators/new-keys-blame-silent-node.md)
+- [An old inventory brought back a removed operator](bugs/operators/old-inventory-readmits-removed-operator.md)
 - [An alert called a range's last copy safe, and advised revoking it](bugs/operators/one-source-alert-says-safe.md)
 - [A password that was given in place of its file was printed](bugs/operators/password-as-argument-printed.md)
 - [The console overstated a repair of overwritten data](bugs/operators/repair-overstated.md)
 - [An alert lost the key on which copies differed](bugs/operators/repeat-hides-the-key.md)
 - [The advice for waiting copies led nowhere, or made things worse](bugs/operators/retire-ends-wait-for-voter.md)
 - [A retired member's alerts hid those of its namesake](bugs/operators/reused-name-hides-alert.md)
+- [A second revocation stopped ranges or the log, with no slip](bugs/operators/second-revocation-stops-ranges.md)
 - [Two proposals together stopped ranges](bugs/operators/separate-rotations-stop-ranges.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](bugs/operators/sign-reviews-against-rival-charter.md)
 - [Submitting a split again failed while it was under way](bugs/operators/split-not-repeatable.md)
@@ -574,6 +633,7 @@
 - [`status` did not say why a range waited for witnesses](bugs/operators/wait-for-witnesses-unexplained.md)
 - [A waiver could not be submitted twice](bugs/operators/waiver-not-repeatable.md)
 - [`status` can call a range whole for a heartbeat too long](bugs/operators/whole-for-a-heartbeat.md)
+- [`draft acknowledge` withdrew no settlement, waiver, split or merge](bugs/operators/withdrawn-settlement-deletes-key.md)
 
 ## Bugs: rebuilds
 
@@ -648,6 +708,7 @@
 ## Bugs: replication
 
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
+- [A deposed leader skipped a write to keys that it had itself opened](bugs/replication/deposed-leader-skips-a-write.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](bugs/replication/discarded-branch-node-refuses-start.md)
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
 - [A dropped write was not reported if its copy came back quickly](bugs/replication/doubt-logged-after-the-drop.md)
@@ -678,6 +739,8 @@
 - [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)
 - [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
 - [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)
+- [A purge behind a lock made honest copies differ](bugs/replication/purge-behind-a-lock.md)
+- [A copy that caught up across a split skipped a purge](bugs/replication/purge-skipped-across-a-split.md)
 - [A lying leader could have a read confirmed before it was sent](bugs/replication/read-confirmed-in-advance.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
 - [An honest copy skipped a write that had a new number](bugs/replication/renumbered-write-skipped.md)
@@ -692,11 +755,13 @@
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)
 - [A lying node could stop a range for good by using up its terms](bugs/replication/used-up-terms.md)
 - [Operators vouched for a clone whose original still served](bugs/replication/vouched-clone-old-read.md)
+- [A lying leader could make two honest copies differ on a forgotten write](bugs/replication/write-runs-ahead-of-its-forgetting.md)
 
 ## Bugs: upgrades
 
 - [A merge that an earlier release had logged gave another list of snapshots](bugs/upgrades/merge-replays-differently.md)
 - [A release with newer rules could not have signed its own upgrade](bugs/upgrades/next-rules-lose-settings.md)
+- [A replay lost acknowledged payments, and said nothing](bugs/upgrades/replay-dissents-in-silence.md)
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](bugs/upgrades/upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](bugs/upgrades/upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](bugs/upgrades/upgrade-in-restore-expires-ids.md)
