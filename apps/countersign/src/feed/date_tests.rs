@@ -82,6 +82,15 @@ fn a_date_that_was_once_wrong_neither_moves_a_restore_nor_lets_later_beats_be_pr
 }
 
 #[test]
+fn a_stall_does_not_pass_for_the_correction_of_a_date() {
+    run(async |_| {
+        let archive = dated([10, 11, 6, 7, 15, 16, 17]).await?;
+        assert_eq!(beat_at(&archive, 16_500).await, None);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_prune_that_a_date_far_ahead_would_stop_for_good_says_so() {
     run(async |_| {
         let archive = dated([1, 2, 900_000, 4, 5, 6]).await?;
