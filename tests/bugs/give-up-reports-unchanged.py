@@ -35,7 +35,7 @@ with Cluster(nodes=6, racks=6, ranges=16, memory="128MiB", dead_after="60s") as 
         "--end",
         "key:12",
     )
-    assert client("DEL", *keys) == 2
+    assert client.pipe([("DEL", key) for key in keys]) == [1, 1]
     assert c.ask(*restore, "--share", "1/2")["finished"] is False
 
     # Two nodes that are a majority of some other range, and of neither of the restore's.

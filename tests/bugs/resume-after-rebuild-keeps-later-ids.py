@@ -58,7 +58,7 @@ with Cluster(
     )
     payments = [("ONCE", f"payment-{number:030}", "INCR", key) for number in range(COUNT)]
     pay = lambda: [reply for at in range(0, COUNT, 1000) for reply in c.conn().pipe(payments[at : at + 1000])]
-    assert pay()[-1] == COUNT and client("DEL", f"{{{head}}}balance", key) == 2
+    assert pay()[-1] == COUNT and client("DEL", f"{{{head}}}balance") == client("DEL", key) == 1
     c.enact("hold", survivor, "--for", "10m")
     time.sleep(2)
 
