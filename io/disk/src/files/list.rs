@@ -138,9 +138,10 @@ impl List {
         }
         self.records.write_at(&bytes, self.records_bytes)?;
         folder.sync(&self.records)?;
+        // Some entries may be written even if the rest of this fails, so a repeat must not reuse these bytes.
+        self.records_bytes += bytes.len() as u64;
         self.index.write_at(&entries, first * ENTRY_BYTES)?;
         folder.sync(&self.index)?;
-        self.records_bytes += bytes.len() as u64;
         self.count = self.count.max(first + records.len() as u64);
         Ok(())
     }
@@ -155,4 +156,19 @@ impl List {
         self.count = count;
         Ok(())
     }
+}
+
+#[test]
+fn a_repeated_write_leaves_alone_the_bytes_that_its_first_entries_may_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::open(&dir.path().into(), "files", |_| Ok(())).unwrap();
+    let mut list = List::open(&folder, "log").unwrap();
+    list.index = folder.open_file(&file_name("log", INDEX).unwrap(), Access::Read).unwrap();
+    // Each try encrypts the record anew.
+    for record in [b"first", b"again"] {
+        list.write(&folder, 0, &[record]).unwrap_err();
+    }
+    let mut bytes = [0; 5];
+    list.records.read_at(&mut bytes, 0, Caching::Usual).unwrap();
+    assert_eq!(&bytes, b"first");
 }
