@@ -411,6 +411,8 @@ pub const SNAPSHOT_FREE_SHARE: u64 = 16;
 pub const FULL_DISK_LOCKS_PART: u64 = 32;
 /// A few short keys always fit. And the leader's own disk may be the one that is not full.
 pub const FULL_DISK_LOCK_BYTES: std::ops::RangeInclusive<u64> = 16 << 10..=16 << 20;
+/// A lock that returns no more than this takes about as much as its own rows, which are counted.
+pub const FULL_DISK_GRANT_BYTES: usize = 512;
 /// A range's ids are looked at this often in their life, so an id outlives its time by about this part of it.
 pub const EXPIRY_PASSES_PER_LIFE: Millis = 16;
 /// So many passes in a row may end at a cut-off. A restored id may wait as many for its date, and is kept that much longer.

@@ -6,7 +6,7 @@ use countersign_types::command::{Command, Effect, Op, Reply, Route};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::seal::Seal;
 use countersign_types::sessions::{Recall, Sessions, Ticket};
-use countersign_types::transaction::{Ask, TagStep};
+use countersign_types::transaction::{Ask, TagStep, Told};
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, ForgottenWrite, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
@@ -68,11 +68,19 @@ pub fn lock_in_the_way(
 
 /// For a range whose disks are nearly full. A transaction that adds no data still logs and stores each of its keys several
 /// times, and logs all that it reads. That comes out of the room which is kept for deletes.
+fn room_for_transactions(store: &dyn Store) -> u64 {
+    (store.usage().free_bytes / FULL_DISK_LOCKS_PART)
+        .clamp(*FULL_DISK_LOCK_BYTES.start(), *FULL_DISK_LOCK_BYTES.end())
+}
+
+#[inline]
+fn are_disks_full(copy: &State, env: &Env) -> bool {
+    env.local.disk_full || !copy.has_room(env) || copy.needs_full_voters(env)
+}
+
 fn strains_full_disks(command: &Command, store: &dyn Store) -> bool {
     let Command::Across(step) = command else { return false };
-    let most = (store.usage().free_bytes / FULL_DISK_LOCKS_PART)
-        .clamp(*FULL_DISK_LOCK_BYTES.start(), *FULL_DISK_LOCK_BYTES.end());
-    let own = kv::command_bytes(command) as u64;
+    let (own, most) = (kv::command_bytes(command) as u64, room_for_transactions(store));
     match step.ask {
         Ask::Lock(_) => store.lock_bytes() as u64 + own > most,
         Ask::Decide(_) | Ask::DecideEach(_) => own > most,
@@ -148,7 +156,7 @@ impl Writes {
         if let Some(refusal) = seals::refusal(copy, call, env) {
             return Ok(Attempt::Answered(refusal));
         }
-        let is_disk_full = env.local.disk_full || !copy.has_room(env) || copy.needs_full_voters(env);
+        let is_disk_full = are_disks_full(copy, env);
         let mut no_room = ((is_disk_full || is_tag_full) && !kv::only_deletes(&call.command))
             .then_some(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull });
         // A repeat is logged whole, which a full disk has no room for.
@@ -264,7 +272,17 @@ impl Writes {
         {
             return Ok(Attempt::Answered(refusal));
         }
-        if self.is_overloaded(call, kv::reply_bytes(&reply), store, env) {
+        // Every copy remembers the values that a lock returns, and each checkpoint stores them.
+        let reply_bytes = kv::reply_bytes(&reply);
+        if matches!(&reply, Reply::Across(told) if matches!(**told, Told::Granted(_)))
+            && reply_bytes > FULL_DISK_GRANT_BYTES
+            && are_disks_full(copy, env)
+            && (env.local.memory.replies + self.answers.bytes + reply_bytes) as u64
+                > room_for_transactions(store)
+        {
+            return Ok(Attempt::Answered(Outcome::DiskFull));
+        }
+        if self.is_overloaded(call, reply_bytes, store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if call.sealed.is_some() {

@@ -55,5 +55,10 @@ fn a_full_disk_takes_no_transaction_that_would_lock_or_log_much_even_if_it_only_
     let takes = ["{a}large", BANK].map(|key| Op::from(Write::Take { key: bytes(key) }));
     assert_eq!(cluster.ask(0, Command::transaction(Vec::new(), takes.to_vec())), Err(Failure::DiskFull));
     await_no_locks(&mut cluster);
+    let is_value = |sent: &Sent| countersign_types::codec::size(&sent.message) > 100 << 10;
+    cluster.lose(is_value);
+    assert_eq!(cluster.ask(0, Command::transaction(Vec::new(), takes.to_vec())), Err(Failure::DiskFull));
+    assert!(cluster.lost.is_empty(), "a lock has returned the value, and so every copy remembers it");
+    cluster.heal();
     assert!(takes.into_iter().all(|take| cluster.ask(0, Command::One(take)).is_ok()));
 }
