@@ -476,6 +476,18 @@ mod tests {
         (Testbed::from_genesis(&genesis), Lineage::new(&genesis))
     }
 
+    #[test]
+    fn a_replaced_key_is_known_though_the_charter_has_dropped_it() {
+        let (testbed, mut lineage) = begin();
+        let first = lineage.newest().members[0].clone();
+        let amendment = testbed.amendment(|charter| charter.members[0].key = key("new").public());
+        lineage.admit(Succession::Amendment(amendment)).unwrap();
+        let mut next = lineage.newest().successor();
+        assert_eq!(lineage.given_old_key(&next), None);
+        next.members[0].key = first.key;
+        assert_eq!(lineage.given_old_key(&next), Some(&first.name[..]));
+    }
+
     fn with(lineage: &Lineage, changes: [&Endorsed<Change>; 2]) -> Lineage {
         let mut lineage = lineage.clone();
         for change in changes {

@@ -10,6 +10,6 @@
 
 **Left.** The process can take about twice what it counts. We suspect buffers' spare capacity and the allocator, but have not traced it.
 
-**Tests.** `gets_that_repeat_a_value_stay_within_their_room` and `a_reply_counts_until_all_of_it_is_written`. The scripts are `repeated-gets-outgrow-router`, `half-read-replies-go-uncounted` and `tls-buffers-go-uncounted`.
+**Tests.** `gets_that_repeat_a_value_stay_within_their_room`, `a_reply_counts_until_all_of_it_is_written` and `what_tls_keeps_counts_as_the_connections_memory`. The scripts are `repeated-gets-outgrow-router`, `half-read-replies-go-uncounted` and `tls-buffers-go-uncounted`.
 
 **Cost.** While memory is short, such pipelines take more round trips.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Refusing rotations early would leave room to revoke a key, but none to give its process a new one.
 
-**Tests.** `a_crowded_charter_may_drop_its_members_oldest_keys`. The script is `rotations-fill-charter-and-block-revoking`.
+**Tests.** `a_crowded_charter_may_drop_its_members_oldest_keys` and `a_replaced_key_is_known_though_the_charter_has_dropped_it`. The script is `rotations-fill-charter-and-block-revoking`.
 
 **Cost.** A dropped key is refused as unknown, with no `replaced-key` alert. With 500 members it is at least 16 rotations old.
