@@ -147,16 +147,24 @@ impl Gateway {
         while !stop.load(Ordering::Relaxed) {
             self.turn()?;
         }
-        self.stop(false)
+        self.stop(|_| false)
     }
 
-    /// Takes no more clients or commands, and returns once the commands already taken are answered. Unless it `is_hurried`, it
-    /// also gives busy clients the time to read those answers.
-    pub fn stop(mut self, is_hurried: bool) -> Result<(), GatewayError> {
+    /// Takes no more clients or commands, and returns once clients have the replies to those already taken. `meanwhile` runs
+    /// before each turn, and may change the users. It returns whether to hurry, and no longer wait for slow clients.
+    pub fn stop(mut self, mut meanwhile: impl FnMut(&mut Self) -> bool) -> Result<(), GatewayError> {
         self.listener = None;
-        self.tell_all(|| Input::Finish { is_hurried });
-        let deadline = Instant::now() + Duration::from_millis(STOP_WITHIN_MS);
-        while self.loads().any(|load| load.clients > 0) && Instant::now() < deadline {
+        let (mut was_hurried, mut deadline) = (None, Instant::now());
+        loop {
+            let is_hurried = meanwhile(&mut self);
+            if was_hurried.replace(is_hurried) != Some(is_hurried) {
+                self.tell_all(|| Input::Finish { is_hurried });
+                let within_ms = if is_hurried { HURRIED_STOP_WITHIN_MS } else { STOP_WITHIN_MS };
+                deadline = Instant::now() + Duration::from_millis(within_ms);
+            }
+            if self.loads().all(|load| load.clients == 0) || Instant::now() >= deadline {
+                break;
+            }
             self.turn()?;
         }
         self.records.save(&mut self.router);

@@ -17,6 +17,8 @@ pub(crate) const ACCEPTS_PER_TURN: usize = 64;
 /// A stop waits for clients that go on sending a pipeline, or taking its replies. The longest that a router takes in needs about
 /// a minute, so this only keeps one that trickles from holding a stop up for good.
 pub(crate) const STOP_WITHIN_MS: Millis = 300_000;
+/// Every command is answered within 4 s.
+pub(crate) const HURRIED_STOP_WITHIN_MS: Millis = 5_000;
 /// The rest of a pipeline is served for this long after a stop has begun, which leaves it time to be answered. Then it is refused.
 pub(crate) const SERVE_WHILE_STOPPING_MS: Millis = 1_000;
 /// After a restart, every client's pool dials at once.

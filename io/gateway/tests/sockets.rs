@@ -288,6 +288,32 @@ fn stopping_waits_for_a_client_that_takes_its_replies_slowly_but_not_for_one_tha
 }
 
 #[test]
+fn a_user_that_is_removed_during_a_stop_gets_nothing_more() {
+    let cluster = small_cluster();
+    let (mut gateway, stop) = (bind(&cluster, plain_config()).unwrap(), Arc::new(AtomicBool::new(false)));
+    let (address, stopped) = (gateway.address(), stop.clone());
+    let (removals, removed) = std::sync::mpsc::channel();
+    let thread = thread::spawn(move || {
+        while !stopped.load(Ordering::Relaxed) {
+            gateway.turn()?;
+        }
+        gateway.stop(|gateway| {
+            gateway.set_users(Vec::new());
+            removals.send(()).is_err()
+        })
+    });
+    let served = Served { address, stop, thread };
+    assert_eq!(served.client().insist(&[b"SET".as_slice(), b"large", &vec![b'v'; MIB]]), Reply::ok());
+    let mut stream = served.raw(format!("AUTH {PASSWORD}\r\n{}", "GET large\r\n".repeat(1_000)));
+    stream.read_exact(&mut vec![0; MIB]).unwrap();
+    served.stop.store(true, Ordering::Relaxed);
+    // The second comes once the stop has begun.
+    assert_eq!(removed.iter().take(2).count(), 2);
+    assert!(read_all(stream).contains("rights or password changed"));
+    served.stop();
+}
+
+#[test]
 fn tls_serves_users_within_their_rights_and_is_required_beyond_loopback() {
     let cluster = small_cluster();
     let exposed = Config { listen: ([0, 0, 0, 0], 0).into(), ..plain_config() };

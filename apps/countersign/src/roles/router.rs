@@ -81,7 +81,12 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         }
     }
     readiness.set(STOPPING);
-    Ok(gateway.stop(stop.requested() == Some(super::stop::Stop::AtOnce))?)
+    Ok(gateway.stop(|gateway| {
+        if reload_wanted.take() {
+            reload(args, gateway);
+        }
+        stop.requested() == Some(super::stop::Stop::AtOnce)
+    })?)
 }
 
 /// Each file stands alone: a botched renewal must not keep a removed user in.

@@ -74,7 +74,8 @@ impl Connection {
         if self.has_stopped_serving(now_ms) {
             self.session.refuse_waiting();
         }
-        let hangs = !self.stream.is_writable() && self.may_be_evicted(now_ms);
+        let hangs =
+            !self.stream.is_writable() && now_ms >= self.read_ms.max(self.written_ms) + HUNG_CLIENT_MS;
         if (lacks_login && self.is_stranger())
             || self.stopping_ms.is_some_and(|since_ms| hangs || now_ms >= since_ms + STOP_WITHIN_MS)
             || matches!(self.phase, Phase::Lingering { until_ms } if now_ms >= until_ms)
