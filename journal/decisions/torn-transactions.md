@@ -20,7 +20,7 @@ Reading the designs side by side found this. `scenarios/transactions/rebuilds.rs
 | Record which tags each transaction tied | A row for each payment, for as long as any backup is kept |
 | **One bit in each range's summary, asked of the nodes** | Chosen. Splits, merges, images and rebuilds already hand summaries on |
 
-The bit is set when a step of a transaction stores a value. Reads and deletes do not set it, since programs of earlier releases send `MGET` and `DEL` across tags, and expect nothing of them.
+The bit is set when a step of a transaction stores a value. Reads and deletes do not set it, since programs of earlier releases send `MGET` and `DEL` across tags, and expect nothing of them. That was [later reversed](../bugs/backups/torn-guard-misses-transactions.md) for deletes.
 
 All live nodes are asked, and not only those with the keys in question: a survivor that has missed a range's first transaction knows nothing of it, but the other side does. If none answers, the command stops.
 

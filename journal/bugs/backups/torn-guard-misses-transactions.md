@@ -10,6 +10,6 @@
 
 **Test.** `a_transaction_that_only_deletes_counts_as_tearable_in_its_cluster_its_standby_and_its_backups`, and the script `torn-guard-misses-deletes-and-standbys`, also with `STANDBY=1`.
 
-**Cost.** The records of a restore in the first cluster also span tags, so its standby may ask needlessly.
+**Cost.** Deletes had been left out [on purpose](../../decisions/torn-transactions.md). A script that empties two tags with one `DEL` and restores them now needs `--allow torn`, as three of our own tests did. The records of a restore in the first cluster also span tags, so its standby may ask needlessly.
 
 **Left.** Earlier releases' backups lack the note. With `--allow torn`, transactions are torn: putting back one side only is what the operator has asked for.

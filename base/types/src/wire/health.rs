@@ -117,7 +117,7 @@ pub enum HealthMessage {
         session: u64,
         lease: Lease,
     },
-    /// From an operator's program to a node: has a transaction across tags ever stored a value in any of its copies?
+    /// From an operator's program to a node: has a transaction across tags ever changed a key in any of its copies?
     AskTransacted,
     Transacted(bool),
     /// From each process to every approver, as often as heartbeats. An embedded client sends none.

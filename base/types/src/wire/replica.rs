@@ -237,7 +237,7 @@ pub struct Summary {
     pub changed: Hash,
     /// The transactions across tags that it will never decide.
     pub resolved: Resolved,
-    /// Whether such a transaction has ever stored a value in it. Operators are then asked before they risk tearing one.
+    /// Whether such a transaction has ever changed a key in it. Operators are then asked before they risk tearing one.
     pub has_transacted: bool,
     /// Its latest splits, oldest first. They show a copy that takes this as an image which splits in its own log are true.
     pub splits: Vec<Link>,

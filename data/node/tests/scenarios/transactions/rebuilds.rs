@@ -87,19 +87,21 @@ fn a_rebuilt_home_never_decides_what_its_survivor_had_resolved() {
 }
 
 #[test]
-fn nodes_tell_operators_whether_a_transaction_has_ever_stored_a_value() {
+fn nodes_tell_operators_whether_a_transaction_has_ever_changed_a_key() {
     let mut cluster = two_ranges(6);
     let keys = vec![bytes("{a}"), bytes("{z}")];
     ["{a}", "{z}"].into_iter().for_each(|key| cluster.write(key));
-    // Programs of earlier releases read and delete across tags too.
     cluster.ask(0, Command::One(Op::GetMany { keys: keys.clone() })).unwrap();
+    assert!(!transacted(&mut cluster).contains(&true));
     assert_eq!(
         cluster.ask(0, Command::One(Write::Delete { keys }.into())),
         Ok(Reply::One(Value::Integer(2)))
     );
     await_no_locks(&mut cluster);
-    assert!(!transacted(&mut cluster).contains(&true));
+    assert!(!transacted(&mut cluster).contains(&false), "a deletion can be torn too");
 
+    let mut cluster = two_ranges(6);
+    assert!(!transacted(&mut cluster).contains(&true));
     assert_eq!(cluster.ask(0, pay("1", 30)), balances([70, 130]));
     await_no_locks(&mut cluster);
     let [survivor, lost @ ..] = cluster.voters();
