@@ -185,6 +185,12 @@ impl Resolved {
         self.trim();
     }
 
+    /// Stops all names below `floor`. Their routers try again under new ones.
+    pub fn raise(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
+        self.trim();
+    }
+
     /// Takes in those of a range that merges into this one.
     pub fn absorb(&mut self, other: &Self) {
         self.floor = self.floor.max(other.floor);

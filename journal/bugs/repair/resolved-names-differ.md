@@ -1,6 +1,6 @@
 # An altered outcome leaves two holders unable to agree on an image
 
-**Found by** the simulator, in `promises` seed 140005844 at `0dae5f2e`. **It is still open.** It takes altered data on one copy, while another needs an image. The range serves on from two copies, and gets no third. [A test](#the-test) shows it.
+**Found by** the simulator, in `promises` seed 140005844 at `0dae5f2e`. **It is fixed,** since it came up again in a seed of CI, `disks` 21. It takes altered data on one copy, while another needs an image. The range serves on from two copies, and gets no third. [A test](#the-test) shows it.
 
 ## The cause
 
@@ -42,19 +42,19 @@ Neither has been tried.
 | Leave the list out of the hash | A holder that lies could then give a new copy a short list, and the two would confirm a late `Decide` |
 | **Raise the list's floor when the copies forget their replies** | Attempts that are under way start again. A name above all the range's write numbers stays until a later write. A leader that lies can push routers' names far ahead, as it can their numbers |
 
-The last is built, as [a patch](resolved-names-differ.patch), and is not in the product. It adds this to `DisputeStep::Forget` in `data/node/src/range/disputed.rs`, where `raise` lifts the floor and trims the list:
+The last was chosen. It adds this to `DisputeStep::Forget` in `data/node/src/range/disputed.rs`, where `raise` lifts the floor and trims the list:
 
 ```rust
-if *chain != UNCHAINED {
+if *meaning > kv::FIRST_MEANING {
     resolved.raise(floors.highest());
 }
 ```
 
-With it, node 3 still misses the name at entry 300, but node 1's image begins at 7.6 s, and the seed passes. **Nothing else has run on it but the tests below.** It changes no format, but it changes what an entry does, so copies with and without it would differ.
+With it, node 3 still misses the name at entry 300, but node 1's image begins at 7.6 s, and the seed passes. It changes what an entry does, so it waited until entries named their meaning.
 
 ## The test
 
-`known_issue_a_voter_gets_its_image_after_an_altered_outcome_was_resolved`, in [`known_issues/repairs.rs`](../../../data/node/tests/scenarios/known_issues/repairs.rs), takes three nodes through the events of the first table. A minute later it checks that the range answers, that the holders' rows are equal and that nothing is disputed. It then fails, since the third voter has no image.
+`a_voter_gets_its_image_after_an_altered_outcome_was_resolved` takes three nodes through the events of the first table. A minute later it checks that the range answers, that the holders' rows are equal and that nothing is disputed. Without the fix it then fails, since the third voter has no image.
 
 | Run | Result |
 |---|---|

@@ -67,7 +67,7 @@ pub fn forgettable(mut floors: Floors, env: &Env) -> Floors {
 /// Returns the rows that a settlement has decided, which the caller must write.
 pub fn apply(step: &DisputeStep, summary: &mut Summary, out: &mut Actions) -> Vec<Ruling> {
     let shedding = summary.shedding();
-    let Summary { applied, disputes, shape, sessions, history, .. } = summary;
+    let Summary { applied, disputes, shape, sessions, history, resolved, meaning, .. } = summary;
     let mut open = |opened: &mut dyn Iterator<Item = Dispute>| {
         for dispute in opened.take(2 * MAX_DISPUTES).filter(|it| is_within(&shape.span, &it.row)) {
             if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
@@ -87,6 +87,10 @@ pub fn apply(step: &DisputeStep, summary: &mut Summary, out: &mut Actions) -> Ve
         DisputeStep::Forget(floors) => {
             sessions.forget(floors, shedding);
             history.forgot_below = history.forgot_below.max(floors.highest());
+            // Those names come from replies, and so may differ too.
+            if *meaning > kv::FIRST_MEANING {
+                resolved.raise(floors.highest());
+            }
             Vec::new()
         }
         DisputeStep::Settle(settlement) => {

@@ -1,5 +1,6 @@
 //! Payments between two ranges. The customer's tag is locked, and the bank's, which sorts last, is the home.
 
+mod altered_outcomes;
 mod contention;
 mod down_ranges;
 mod locked_keys;
