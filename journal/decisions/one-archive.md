@@ -16,4 +16,6 @@ Each answer of a node says how far an archive has taken its records. A first fee
 
 Operators override it with the very beat that the error names. An option that is left in a unit's file therefore does nothing the next time. Turning the feed off ends the claim too.
 
-**Limit.** An exact copy of the archive is as good as the original until either takes a beat. The other is then refused, and the winner is whole.
+An exact copy of the archive passes that test. So a feeder also begins no beat while another key goes on beginning them, which one that it had displaced in the same store would not.
+
+**Limit.** While the real feeder is down or held up, an exact copy is as good as the original, as it must be after the original's loss. Whichever takes the next beat is whole, and the other is refused.

@@ -23,6 +23,6 @@ with Cluster(nodes=3, racks=3, feeders=1) as c:
     reader = Conn(feed_address(c), c.password)
     until(lambda: reader("AUTH", "mirror", PASSWORD) == b"OK", 30, "the feeder lets the user in")
     deadline = now() + 20
-    while not (is_listed := "mirror" in c.cli("audit").stdout) and now() < deadline:
+    while not (is_listed := "mirror" in c.cli("audit", "--list").stdout) and now() < deadline:
         time.sleep(1)
     verdict(is_listed, f"the audit {'names' if is_listed else 'omits'} the user")

@@ -39,7 +39,7 @@ impl Nodes {
         );
         copies.sort_by_key(|(_, span)| span.start.clone());
         let applied = |range, beat| self.stamps(range, beat).last().unwrap_or_default();
-        let custody = Custody { taken: None, remembers: true };
+        let custody = Custody { taken: None, remembers: true, pulse_age_ms: 0 };
         match question {
             FeedMessage::Close(close) if !close.spans.is_empty() => {
                 let standing = |(range, span)| {

@@ -150,10 +150,6 @@ impl Closing {
         &self.pulse
     }
 
-    pub fn has_listened(&self) -> bool {
-        self.has_listened
-    }
-
     pub fn charter(&self) -> u32 {
         self.charter
     }

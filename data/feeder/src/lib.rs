@@ -12,6 +12,7 @@ mod coverage;
 mod cut;
 mod gathering;
 mod limits;
+mod lookout;
 mod pacer;
 mod pages;
 mod sweep;
@@ -173,11 +174,12 @@ impl Machine for Feeder {
             _ if self.router.charter().role(from.id) != Some(Role::Node) => {}
             (FeedMessage::Closed { nonce, head, pulse, custody, copies }, Some(pacer), _) => {
                 self.router.note_head(now, from, head, out);
-                pacer.note_taken(from.id, custody);
+                pacer.lookout.note(from.id, custody);
+                pacer.lookout.note_pulse(&pulse, &self.router, now.steady_ms);
                 pacer.handle(from.id, (nonce, pulse), (custody, copies), &self.router);
             }
             (FeedMessage::Rows { nonce, tenure, custody, stretches, rows, last }, pacer, Some(gathering)) => {
-                pacer.iter_mut().for_each(|it| it.note_taken(from.id, custody));
+                pacer.iter_mut().for_each(|it| it.lookout.note(from.id, custody));
                 let full_bytes = last.as_ref().map(|_| rows.bytes().len());
                 let took_ms = gathering.handle(
                     from.id,

@@ -62,3 +62,5 @@ pub const RENEW_MS: Millis = 1_000;
 pub const NODE_BEAT_BYTES: u64 = 8 << 20;
 /// Each beat takes a few objects in the archive.
 pub const LEAST_BEAT_MS: Millis = 160;
+/// A first feeder that has begun no beat for this long has stopped. One at work begins one each second.
+pub const STOPPED_AFTER_MS: Millis = 3_000;

@@ -10,10 +10,10 @@ use countersign_types::wire::Packed;
 use countersign_types::wire::feed::{Close, Custody, FeedMessage, Standing};
 use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId, Role};
 
-use crate::asking;
 use crate::closing::Closing;
 use crate::cut::Cut;
 use crate::limits::{LEAST_BEAT_MS, NODE_BEAT_BYTES};
+use crate::lookout::Lookout;
 
 pub struct Pacer {
     /// Sets its pulses apart from those of earlier runs.
@@ -29,8 +29,7 @@ pub struct Pacer {
     has_cut: bool,
     /// Another feeder has begun a beat after the one that is being closed, so recent writes may lie beyond its cut.
     is_outrun: bool,
-    /// What each node last said that an archive has taken.
-    taken: BTreeMap<ProcessId, Option<Beat>>,
+    pub lookout: Lookout,
     newest: Option<Arc<Cut>>,
     closing: Option<Closing>,
     /// The last cut in the archive, and the last beat that has added nothing to it.
@@ -56,7 +55,7 @@ impl Pacer {
             highest: first.max(last.as_ref().map_or(0, |it| it.beat + 1)),
             has_cut: false,
             is_outrun: false,
-            taken: BTreeMap::new(),
+            lookout: Lookout::default(),
             archived: last.clone().map(|it| (it.clone(), it.beat)),
             stored: last.as_ref().map_or(0, |it| it.beat),
             closed_after: 0,
@@ -100,23 +99,18 @@ impl Pacer {
                 return;
             }
             self.highest = self.highest.max(pulse.value.beat);
+            // An earlier feeder has begun beats that the archive lacks. This cut would leave out what was written since.
+            if !self.has_cut {
+                return (self.closing, self.next_at_ms) = (None, 0);
+            }
             self.is_outrun = true;
         }
         closing.handle(node, nonce, custody, copies);
     }
 
-    pub fn note_taken(&mut self, node: ProcessId, custody: Custody) {
-        self.taken.insert(node, custody.taken);
-    }
-
     /// The beat through which another archive has taken the nodes' records, if this one lacks some that are not `given_up`.
-    /// No one node can make it so, and neither can fewer than keep their records for this archive.
     pub fn rival(&self, given_up: Option<Beat>) -> Option<Beat> {
-        let own = self.archived.as_ref().map(|(cut, _)| cut.beat).max(given_up);
-        let taken = || self.taken.values().flatten().copied();
-        let beyond = || taken().filter(|&it| Some(it) > own);
-        let has_listened = self.has_cut || self.closing.as_ref().is_none_or(Closing::has_listened);
-        (has_listened && 2 * beyond().count() > taken().count()).then(|| asking::reached_by(2, beyond()))?
+        self.lookout.rival(self.archived.as_ref().map(|(cut, _)| cut.beat).max(given_up))
     }
 
     pub fn handle_link_down(&mut self, node: ProcessId) {
@@ -126,15 +120,7 @@ impl Pacer {
     pub fn review(&mut self, router: &Router, now: Now) -> Option<Arc<Cut>> {
         // An amendment may revoke a node whose word has counted.
         self.closing.take_if(|it| it.charter() != router.log().map().charter().number);
-        let closing = self.closing.as_mut()?;
-        let cut = closing.review(router.log().map(), now);
-        // An earlier feeder has begun beats that the archive lacks. This cut would leave out what was written since. But it
-        // begins no later beat until it can tell whether that feeder has another archive.
-        if self.is_outrun && !self.has_cut && closing.has_listened() && self.taken.len() > 1 {
-            (self.closing, self.next_at_ms, self.is_outrun) = (None, 0, false);
-            return None;
-        }
-        let mut cut = cut?;
+        let mut cut = self.closing.as_mut()?.review(router.log().map(), now)?;
         // After an epoch, ranges may have the stamps of a feed whose pulses no node keeps.
         let stamped = self.closing.take()?.highest;
         if stamped > self.highest {
@@ -160,6 +146,10 @@ impl Pacer {
     ) {
         while let Some((tag, _)) = router.poll_encoded() {
             self.nudges.remove(&tag);
+        }
+        if !self.lookout.is_clear {
+            self.highest = self.highest.max(self.lookout.newest.0);
+            return self.lookout.tick(router, now.steady_ms, out);
         }
         if self.closing.is_none()
             && has_room
@@ -204,6 +194,6 @@ impl Pacer {
     }
 
     pub fn stall(&self, now_ms: Millis) -> Option<String> {
-        self.closing.as_ref()?.stall(now_ms)
+        self.lookout.stall(now_ms).or_else(|| self.closing.as_ref()?.stall(now_ms))
     }
 }

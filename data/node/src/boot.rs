@@ -253,6 +253,11 @@ impl Node {
                 self.executor.env.local.beats.pulse = Some(pulse);
                 return Ok(());
             }
+            Record::Released(through) => {
+                let Executor { env, services, .. } = &mut self.executor;
+                env.local.records.get_mut().release(env.local.beats.open(), through, &mut *services.store);
+                return Ok(());
+            }
             Record::Listed(beat) => {
                 self.executor.env.local.records.get_mut().past.note_listed(beat);
                 return Ok(());

@@ -38,6 +38,8 @@ pub struct Feed {
     tenure: Option<u64>,
     /// The last beat that a feeder has called archived, and when.
     archived: Option<(Beat, Millis)>,
+    /// When it heard of the open beat.
+    pulse_ms: Option<Millis>,
     /// When it heard of each of the first few beats that have begun since.
     begun: VecDeque<(Beat, Millis)>,
     /// The archive's lag at some time, and that time.
@@ -97,6 +99,7 @@ impl Feed {
         {
             env.local.beats.pulse = Some(pulse.clone());
             self.logged_at = services.wal.append(&Record::Pulse(pulse.clone()));
+            self.pulse_ms = Some(env.now());
             self.begun.extend((self.begun.len() < REMEMBERED_BEATS).then(|| (pulse.value.beat, env.now())));
         }
     }
@@ -123,6 +126,9 @@ impl Feed {
         let Executor { env, services, .. } = executor;
         let Some(pulse) = env.local.beats.pulse.clone() else { return };
         let (release, records) = (close.release.min(pulse.value.beat - 1), env.local.records.get_mut());
+        if records.is_on() && release > 0 && records.has_all_after(release - 1) {
+            self.logged_at = services.wal.append(&Record::Released(release));
+        }
         records.release(pulse.value.beat, release, &mut *services.store);
         if close.archived > 0 && !std::mem::replace(&mut records.past.is_claimed, true) {
             services.checkpoints.request();
@@ -165,7 +171,8 @@ impl Feed {
             let mut listed = Packed::default();
             copies(executor, &close).into_iter().for_each(|copy| listed.push(&standing(copy)));
             let (nonce, head) = (close.nonce, executor.env.chain.head());
-            let custody = executor.env.local.records.get_mut().custody(close.last);
+            let age_ms = self.pulse_age_ms(&executor.env);
+            let custody = executor.env.local.records.get_mut().custody(close.last, age_ms);
             executor
                 .services
                 .outgoing
@@ -178,6 +185,10 @@ impl Feed {
                 false => self.read_page(executor, to, ask),
             }
         }
+    }
+
+    fn pulse_age_ms(&self, env: &Env) -> u16 {
+        self.pulse_ms.map_or(0, |at_ms| (env.now() - at_ms).try_into().unwrap_or(u16::MAX))
     }
 
     /// The tenure of the records that are filed after this beat.
@@ -200,7 +211,7 @@ impl Feed {
             .then_some(applied)
             .map(|it| records.stretches(ask.filed_after, it))
             .unwrap_or_default();
-        let custody = records.custody(ask.through);
+        let custody = records.custody(ask.through, self.pulse_age_ms(env));
         let answer = move |(rows, last)| FeedMessage::Rows { nonce, tenure, custody, stretches, rows, last };
         self.reading = Some(ask.filed_after);
         let task = records.read(ask).map(move |page| Done::Fed(to, answer(page).into()));

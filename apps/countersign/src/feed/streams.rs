@@ -35,6 +35,8 @@ pub enum Refusal {
     Gap(String, EntryId),
     #[error("ERR that id is not from this feed, which ends at {0}")]
     Ahead(EntryId),
+    #[error("ERR that id is not from this feed, which has no beat {0}")]
+    Foreign(u64),
     #[error("ERR the reply would be too large; give a COUNT of at most {0}")]
     TooLarge(usize),
     #[error("FEEDUNREADABLE {0:#}")]
@@ -107,7 +109,10 @@ impl Streams {
                 continue;
             }
             stream.start = match (stream.start, mark(&self.look_for_newer().await?)) {
-                (Start::After(id), end) if Some(id) > end && !is_range => {
+                (Start::After(id), end)
+                    if Some(id) > end
+                        && (!is_range || (id.is_entrys() && Some(id.beat) > end.map(|it| it.beat))) =>
+                {
                     return Err(Refusal::Ahead(end.unwrap_or_default()));
                 }
                 (Start::After(id), _) | (Start::End, Some(id)) => Start::After(id),
@@ -192,6 +197,10 @@ impl Streams {
             }
             _ => oldest().await.map(|oldest| (oldest.clone(), oldest.after))?,
         };
+        // The very first beat has no records, so to begin with it misses none.
+        if manifest.after.place == 0 && after == manifest.after.before() {
+            after = manifest.after;
+        }
         while after < manifest.after {
             // The manifest before is missing. If it was not pruned, the search has stumbled on damage.
             let oldest = oldest().await?;
@@ -200,6 +209,11 @@ impl Streams {
             }
             let earlier = oldest.number..=manifest.number.saturating_sub(2);
             manifest = archive.require(archive.seek(earlier, |it| it.mark() > after).await?).await?;
+        }
+        // Another cluster gave it, or an archive that this one has replaced. Its records may lie anywhere here.
+        if after.is_entrys() && ![manifest.beat, manifest.after.beat].contains(&after.beat) {
+            let gap = |gap: &str| Refusal::Gap(gap.to_owned(), EntryId { beat: manifest.beat, place: 0 });
+            return Err(manifest.gap().map_or(Refusal::Foreign(after.beat), gap));
         }
         loop {
             let first = EntryId { beat: manifest.beat, place: 0 };

@@ -162,6 +162,9 @@ fn a_consumer_gets_each_record_once_and_in_order_however_it_reads_and_whoever_se
             ("XREAD STREAMS feed: 7-999", "8-1 8-2 70-1"),
             ("XREAD STREAMS feed: +", "70-1"),
             ("XREAD STREAMS feed: $", ""),
+            ("XRANGE feed: 3-1 3", "3-1"),
+            ("XREAD STREAMS feed: 5-2", "ERR that id is not from this feed, which has no beat 5"),
+            ("XRANGE feed: (71-1 +", "ERR that id is not from this feed, which ends at 70-1"),
             ("XREAD STREAMS feed: 71-1", "ERR that id is not from this feed, which ends at 70-1"),
         ] {
             assert_eq!(outline(&servers[0], line).await, expected, "{line}");

@@ -195,6 +195,8 @@ impl Writer {
             let own = first_of(events.next_share(packer), self.show_busy(number, &waits_since)).await?;
             let Some(posted) = posted else {
                 ensure!(own.pieces.is_empty() && own.gaps.is_empty(), "an idle beat has records");
+                // One that has displaced it waits until it begins no more beats.
+                term.check().await?;
                 continue;
             };
             let manifest = Manifest {

@@ -248,6 +248,14 @@ fn health_watches_a_feeders_users_as_it_does_a_routers() {
     wait_for_health(&cluster, "users-differ", true);
 }
 
+#[test]
+fn a_retired_feeder_can_be_taken_off_the_list() {
+    let cluster = cluster(1, &["--feeders=1"]);
+    cluster.terminate(&["feeder1"]);
+    cluster.enact("retire feeder1");
+    assert_eq!(cluster.try_enact("feeders --remove feeder1"), Ok(()));
+}
+
 /// Moves the feed of a new cluster to this place in a bucket, encrypted, and checks it and a restore after `meanwhile`.
 fn feed_through_bucket(
     place: &str,

@@ -55,6 +55,8 @@ pub struct Custody {
     pub taken: Option<Beat>,
     /// Whether its disk knows that it listed its copies for the beat in question: [`Close::last`], or [`AskRows::through`].
     pub remembers: bool,
+    /// How long ago it heard of the open beat, up to a minute. It is 0 if that was before it started.
+    pub pulse_age_ms: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -88,6 +88,8 @@ pub enum Record<E = Vec<Entry>> {
     Pulse(countersign_types::feed::Pulse),
     /// It is about to tell a feeder how far its copies are, for the cut of this beat.
     Listed(countersign_types::feed::Beat),
+    /// An archive has the records that the node has filed through this beat.
+    Released(countersign_types::feed::Beat),
     /// A leader has said that the copy's data is wrong at this entry.
     Accused {
         range: RangeId,

@@ -53,6 +53,11 @@ pub struct Query {
 impl EntryId {
     pub const MAX: Self = Self { beat: u64::MAX, place: u64::MAX };
 
+    /// Whether it names an entry, and not the beginning or the end of a beat.
+    pub fn is_entrys(self) -> bool {
+        (1..u64::MAX).contains(&self.place)
+    }
+
     /// The least id stays as it is.
     pub fn before(self) -> Self {
         let number = (u128::from(self.beat) << 64 | u128::from(self.place)).saturating_sub(1);

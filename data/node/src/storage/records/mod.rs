@@ -171,8 +171,12 @@ impl Records {
         filed_after >= self.released
     }
 
-    pub fn custody(&self, beat: Beat) -> Custody {
-        Custody { taken: self.past.is_claimed.then_some(self.released), remembers: self.past.remembers(beat) }
+    pub fn custody(&self, beat: Beat, pulse_age_ms: u16) -> Custody {
+        Custody {
+            taken: self.past.is_claimed.then_some(self.released),
+            remembers: self.past.remembers(beat),
+            pulse_age_ms,
+        }
     }
 
     /// What it can vouch for to a feeder that reads only what is filed after this beat. Each copy comes with its applied stamp.

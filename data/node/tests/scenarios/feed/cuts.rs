@@ -30,10 +30,17 @@ impl Fed {
     /// Closes the next beat, which only this node hears of. Returns the beat that has begun there.
     fn close_only_at(&mut self, node: ProcessId) -> Beat {
         self.restart_feeder();
-        self.twist = Box::new(move |sent| Some(sent).filter(|it| it.touches(node)));
-        self.feed_for(2 * TICK_MS);
+        let (begun, has_begun) = (self.last.as_ref().unwrap().beat + 2, Rc::new(Cell::new(false)));
+        let noted = has_begun.clone();
+        self.twist = Box::new(move |sent| {
+            let begins = matches!(&sent.message, Message::Feed(FeedMessage::Close(it)) if it.pulse.value.beat == begun);
+            noted.update(|it| it || begins);
+            Some(sent).filter(|it| !noted.get() || it.touches(node))
+        });
+        (0..100).for_each(|_| self.feed_for(if has_begun.get() { 0 } else { TICK_MS }));
+        self.feed_for(TICK_MS);
         self.twist = Box::new(Some);
-        self.last.as_ref().unwrap().beat + 2
+        begun
     }
 
     /// The stamp that the first router seals into its next write.

@@ -2,7 +2,7 @@
 
 use countersign_types::feed::GapReason;
 use countersign_types::report::Kind;
-use countersign_types::wire::feed::FeedMessage;
+use countersign_types::wire::feed::{Close, FeedMessage};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Message, Span};
 
@@ -92,6 +92,8 @@ fn a_copy_that_took_an_image_is_no_witness_and_the_feed_waits_for_the_one_that_i
     fed.outrun_the_logs("b");
     fed.start(behind);
     fed.settle();
+    // With this entry, each copy's log notes that all earlier ones are committed.
+    fed.write("c");
     fed.crash(away);
     fed.feed_for(70_000);
     assert_eq!((&fed.records, &fed.gaps), (&vec![], &vec![]));
@@ -316,7 +318,7 @@ fn the_wait_for_one_gap_does_not_make_the_next() {
 #[test]
 fn the_lag_is_the_age_of_the_last_archived_beat_even_after_a_restart() {
     let mut fed = Fed::new(3, 1);
-    let ([node, ..], lag_ms) = (fed.voters(), std::rc::Rc::new(std::cell::Cell::new(None)));
+    let ([node, ..], lag_ms) = (fed.voters(), Rc::new(Cell::new(None)));
     let noted = lag_ms.clone();
     fed.lose(move |sent| {
         if let Message::Health(HealthMessage::Heartbeat(it)) = &sent.message
@@ -348,4 +350,64 @@ fn the_lag_is_the_age_of_the_last_archived_beat_even_after_a_restart() {
     fed.twist = Box::new(Some);
     fed.feed_for(5_000);
     assert!(lag_ms.get().is_some_and(|it| it < 1_000), "{lag_ms:?}");
+}
+
+#[test]
+fn a_stale_mirror_is_refused_after_the_nodes_have_restarted() {
+    let mut fed = Fed::new(3, 1);
+    fed.feed_for(2_000);
+    let mirrored = fed.last.clone();
+    fed.write("k");
+    fed.feed_for(3 * BEAT_MS);
+    fed.voters().into_iter().for_each(|node| fed.restart(node));
+    fed.settle();
+    fed.lost.clear();
+    fed.last = mirrored;
+    fed.refusal();
+}
+
+#[test]
+fn a_feeder_begins_no_beat_while_another_goes_on_with_a_copy_of_its_archive() {
+    let mut fed = Fed::new(3, 1);
+    let id = ProcessId(fed.map().charter().members.len() as u16);
+    fed.amend(|charter| {
+        charter.members.push(testbed::member("other".into(), Role::Reader, String::new()));
+        charter.feeders.insert(id);
+    });
+    fed.feed_for(3_000);
+    let other = Identity { cluster: fed.genesis.cluster(), id, key: testbed::key("other") };
+    let (last, charter) = (fed.last.clone().unwrap(), fed.map().charter().number);
+    fed.restart_feeder();
+    for beat in (last.beat + 3..).take(10) {
+        let pulse = other.sign(countersign_types::feed::Begun { beat, charter, feeder: 0 });
+        let close = Close { nonce: 0, pulse, spans: Vec::new(), release: 0, archived: 0, last: 0 };
+        let (from, message) = (Peer { id, guest: 1 }, Message::from(FeedMessage::Close(close.into())));
+        let sent = fed.voters().map(|to| Sent { from, to, message: message.clone() });
+        fed.deliver_again(&sent);
+        fed.lost.clear();
+        fed.feed_for(1_000);
+    }
+    assert_eq!(fed.last, Some(last));
+    fed.write("k");
+    assert_eq!(fed.whole(), ["k=k"]);
+}
+
+#[test]
+#[should_panic(expected = "NotKept")]
+fn known_issue_a_copy_that_crashes_and_then_takes_an_image_keeps_the_record_of_its_last_entry() {
+    let mut fed = Fed::new(3, 1);
+    let [_, lacking, away] = fed.voters();
+    fed.twist = Box::new(move |mut sent| {
+        if let (true, Message::Feed(FeedMessage::Rows { stretches, .. })) =
+            (sent.from.id == lacking, &mut sent.message)
+        {
+            *stretches = Default::default();
+        }
+        Some(sent)
+    });
+    fed.write("k");
+    fed.crash(away);
+    fed.feed_for(70_000);
+    fed.start(away);
+    assert_eq!(fed.whole(), ["k=k"]);
 }

@@ -4,7 +4,9 @@ mod cuts;
 mod gaps;
 mod records;
 
+use std::cell::Cell;
 use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use countersign_chain::{Lineage, Start};

@@ -212,7 +212,7 @@ fn a_range_that_has_absorbed_hundreds_loses_no_record_while_the_feeder_is_away_o
     // Neighbours begin the feed with different stamps.
     keys.iter().step_by(2).for_each(|key| cluster.write(key));
     let mut fed = Fed::turn_on(cluster);
-    let longest = std::rc::Rc::new(std::cell::Cell::new(0));
+    let longest = Rc::new(Cell::new(0));
     let noted = longest.clone();
     fed.twist = Box::new(move |sent| {
         if let Message::Feed(FeedMessage::Rows { stretches, .. }) = &sent.message {
@@ -223,10 +223,16 @@ fn a_range_that_has_absorbed_hundreds_loses_no_record_while_the_feeder_is_away_o
     let stretches = ["away", "later"].map(|value| {
         keys.iter().for_each(|key| fed.set(key, value));
         if fed.map().range_count() > 1 {
-            fed.order_merge();
+            let unpin = fed.keys.decision(
+                fed.map().charter(),
+                countersign_rules::Unpin { ranges: fed.map().ranges().collect() },
+            );
+            fed.decide(&countersign_rules::Entry::Unpin(unpin));
         }
-        while let count @ 2.. = fed.map().range_count() {
-            fed.run_until("some merged", |it| it.map().range_count() < count);
+        let until_ms = fed.now.steady_ms + 1_200_000;
+        while fed.map().range_count() > 1 {
+            assert!(fed.now.steady_ms < until_ms, "they do not merge:\n{}", fed.describe());
+            fed.run(1_000);
         }
         // The feeder learns of the merges first.
         let quiet = Box::new(|sent: Sent| Some(sent).filter(|it| !matches!(it.message, Message::Feed(_))));
@@ -270,7 +276,7 @@ fn nodes_may_vouch_for_one_range_in_any_number_of_stretches() {
 fn a_page_on_a_slow_link_is_sent_once_and_again_only_if_it_is_lost() {
     let mut fed = Fed::new(3, 1);
     fed.write("k");
-    let pages = std::rc::Rc::new(std::cell::Cell::new(0));
+    let pages = Rc::new(Cell::new(0));
     let counted = pages.clone();
     fed.twist = Box::new(move |sent| {
         counted
