@@ -16,7 +16,8 @@ pub const MAX_DISPUTES: usize = 256;
 /// The most that a settlement's encoding may take.
 pub const MAX_SETTLEMENT_BYTES: usize = 16 << 20;
 /// What a node says of a settlement that is void.
-pub const WITHDRAWN: &str = "an amendment has withdrawn the settlement; draft it again";
+pub const WITHDRAWN: &str =
+    "an amendment has withdrawn the settlement, unless an earlier `submit` reached its range; draft it again";
 
 /// A row on which a range's copies differ, with nothing to show which is right.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -52,15 +52,17 @@ fn undone(earlier: &Charter, today: &Charter, next: &Charter) -> Option<(&'stati
     };
     if !(&before.0 & &wanted.0).is_subset(&now.0) {
         Some(("brings back an operator who was removed", "operators"))
-    } else if wanted == before && wanted != now {
-        Some(("puts the operators back as they once were", "operators"))
+    } else if before.0.is_subset(&wanted.0) && !now.0.is_subset(&wanted.0) {
+        Some(("lacks an operator who was added", "operators"))
+    } else if wanted.1 == before.1 && wanted.1 != now.1 {
+        Some(("sets back the number of signatures needed", "operators"))
     } else if returns(|it| &it.purgers) {
         Some(("gives back a right to purge that was withdrawn", "purgers"))
     } else if returns(|it| &it.feeders) {
         Some(("gives back a right to the feed that was withdrawn", "feeders"))
     } else {
-        let ends_feed = next.feeders.is_empty() && today.feeders.iter().any(|&id| next.role(id).is_some());
-        ends_feed.then_some(("turns the feed off", "feeders"))
+        let feeds = |it: &Charter| it.feeders.iter().any(|&id| it.role(id).is_some());
+        (feeds(today) && !feeds(next)).then_some(("turns the feed off", "feeders"))
     }
 }
 
@@ -248,9 +250,15 @@ mod tests {
         for decide in decisions {
             let mut today = first.clone();
             decide(&mut today);
+            let mut appended = first.clone();
+            appended.operators.push(key("another").public());
+            assert!(undone(&first, &today, &appended).is_some());
             assert_eq!(undone(&first, &first, &today), None);
             assert!(undone(&first, &today, &first).is_some() && undone(&first, &today, &today).is_none());
         }
+        let mut retired = first.clone();
+        set_standing(&mut retired, &Vec::from_iter(first.feeders.clone()), Standing::Retired);
+        assert!(undone(&first, &first, &retired).is_some());
         assert!(undone(&first, &first, &Charter { feeders: BTreeSet::new(), ..first.clone() }).is_some());
     }
 

@@ -291,7 +291,7 @@ impl Review {
 }
 
 /// Whether it is neither retired nor revoked.
-fn has_key(charter: &Charter, id: ProcessId) -> bool {
+pub fn has_key(charter: &Charter, id: ProcessId) -> bool {
     charter.role(id).is_some() && charter.member(id).is_some_and(|it| !it.key.is_void())
 }
 

@@ -19,7 +19,7 @@ use super::charter::update_file;
 use super::epoch::Beyond;
 use super::proposal::{Proposal, charter_in};
 use super::rebase::rebase;
-use super::review::Review;
+use super::review::{Review, has_key};
 use super::rotation::cut_off;
 use super::{rebuild, retirement, upgrade, waits};
 use crate::disputes::settle;
@@ -115,7 +115,9 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 && done == 0
                 && !is_rebuild
                 && !allowed.has("outage")
-                && !cut_off(ledger.map().charter(), next).is_empty();
+                && cut_off(ledger.map().charter(), next)
+                    .iter()
+                    .any(|&id| has_key(ledger.map().charter(), id));
             let has_waited = await_turn(
                 &mut panel,
                 &mut ledger,

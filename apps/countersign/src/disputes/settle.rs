@@ -157,7 +157,7 @@ pub fn submit(
             break Vec::from_iter(unheard.into_keys());
         }
         let why = refusal.as_deref().unwrap_or("check that `countersign locate` shows a leader for its rows");
-        ensure!(Instant::now() < deadline, "some copies have yet to take it: {why}");
+        ensure!(Instant::now() < deadline, "some copies have yet to take it, and still may: {why}");
         let answers =
             nodes.ask(holders.into_iter().map(|node| (node, Inquiry::Settle(settlement.clone()))).collect());
         ensure!(!answers.values().all(|it| it.as_ref().is_err_and(|why| why.contains(WITHDRAWN))), WITHDRAWN);
