@@ -21,6 +21,8 @@ use super::prune::prune;
 use super::signed::Signer;
 use super::streams::Streams;
 use super::term::{Displaced, Term};
+use super::work::{self, Order};
+use super::writer::{Note, Writer, first_of};
 use crate::backup::sequel::{Reading, Sequel};
 use crate::backup::standby::{followed, start_for};
 use crate::backup::vault::Vault;
@@ -374,6 +376,61 @@ fn a_replay_has_just_the_records_after_their_homes_marks_however_long_its_stretc
         assert!(replay(6, 50, false).await.unwrap_err().to_string().contains("has a gap"));
         prune(&archive, Moment::Beat(2)).await?;
         assert!(replay(4, 50, false).await.unwrap_err().to_string().contains("does not cover"));
+        Ok(())
+    });
+}
+
+/// For the second of two shares, with what it tells its feeder.
+fn writer(archive: &Archive) -> (Writer, tokio::sync::mpsc::UnboundedReceiver<Note>) {
+    let (signer, (tell, notes)) = (signer(), tokio::sync::mpsc::unbounded_channel());
+    let writer = Writer {
+        streams: Streams::new(open(archive.vault.store.clone())).into(),
+        feeders: tokio::sync::watch::channel(vec![signer.key.public()]).1,
+        signer,
+        share: countersign_types::feed::Share { index: 1, count: 2 },
+        recipients: Vec::new(),
+        reached: Default::default(),
+        tell: Box::new(move |note| _ = tell.send(note)),
+    };
+    (writer, notes)
+}
+
+#[test]
+fn a_spare_takes_over_only_once_the_other_feeder_shows_no_work() {
+    run(async |archive| {
+        let ((spare, _), (other, _), waits_since) = (writer(&archive), writer(&archive), Default::default());
+        let beside_other = || first_of(other.show_busy(0, &waits_since), spare.await_standstill());
+        assert!(tokio::time::timeout(Duration::from_secs(12), beside_other()).await.is_err());
+        waits_since.set(Some(std::time::Instant::now()));
+        Ok(tokio::time::timeout(Duration::from_secs(120), beside_other()).await?)
+    });
+}
+
+#[test]
+fn a_share_gives_up_an_order_whose_beat_is_archived_without_it() {
+    run(async |archive| {
+        let (writer, mut notes) = writer(&archive);
+        let order = Order { number: 0, cut: Arc::default(), from: None, shares: 2, recipients: Vec::new() };
+        archive.vault.write(&work::order_name(0, Hash::default()), order.signed(&writer.signer)).await?;
+        let overtake = async {
+            let Some(Note::Start { events, .. }) = notes.recv().await else { panic!("it took no order") };
+            add(&archive, &mut Term::claim(&archive).await?, 1, 2, &[]).await?;
+            Ok(tokio::time::timeout(Duration::from_secs(60), events.closed()).await?)
+        };
+        first_of(overtake, async { writer.run().await }).await
+    });
+}
+
+#[test]
+fn a_long_search_returns_what_it_has_before_the_beat_ends() {
+    run(async |archive| {
+        let mut records = sets(0..40_000, 600);
+        records[0].changes = vec![Change::Set { key: "rare".into(), value: "v0".into() }];
+        add(&archive, &mut Term::claim(&archive).await?, 1, 1, &records).await?;
+        let slow = ThrottleConfig { wait_get_per_call: Duration::from_millis(200), ..Default::default() };
+        let streams = Streams::new(open(Arc::new(ThrottledStore::new(archive.vault.store.clone(), slow))));
+        assert_eq!(outline(&streams, "XREAD STREAMS feed:rare 0").await, "1-1");
+        assert_eq!(outline(&streams, "XREAD STREAMS feed:rare 1-1").await, "1-40001");
         Ok(())
     });
 }

@@ -129,7 +129,7 @@ impl Writer {
     }
 
     /// Returns once the archive has shown no sign of a first feeder at work for a while.
-    async fn await_standstill(&self) {
+    pub(super) async fn await_standstill(&self) {
         let (mut seen, mut since) = (None, Instant::now());
         while since.elapsed() < TAKE_OVER_AFTER {
             let number = self.streams.newest.borrow().as_ref().map_or(0, |it| it.number + 1);
@@ -142,7 +142,7 @@ impl Writer {
     }
 
     /// It never ends. While it waits for the nodes it shows nothing, since a spare might reach them.
-    async fn show_busy<T>(&self, number: u64, waits_since: &Cell<Option<Instant>>) -> T {
+    pub(super) async fn show_busy<T>(&self, number: u64, waits_since: &Cell<Option<Instant>>) -> T {
         loop {
             tokio::time::sleep(SHOW_BUSY_EVERY).await;
             if waits_since.get().is_none_or(|it| it.elapsed() < SHOW_BUSY_EVERY) {
@@ -324,7 +324,7 @@ impl Writer {
     }
 }
 
-async fn first_of<T>(one: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
+pub(super) async fn first_of<T>(one: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
     select(pin!(one), pin!(other)).await.factor_first().0
 }
 
