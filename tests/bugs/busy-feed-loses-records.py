@@ -48,7 +48,14 @@ with cluster as c, ThreadPoolExecutor(LOADS + 6) as pool:
     time.sleep(2)
     archive_all(c)
     reader = Conn(feed_address(c), c.password)
-    fed = [fields[3] for _, fields in reader("XRANGE", "feed:", "-", "+")]
+    fed: list[bytes] = []
+    start = b"-"
+    # One reply may hold only 32 MiB.
+    while page := reader("XRANGE", "feed:", start, "+", "COUNT", 50_000):
+        if not isinstance(page, list):
+            verdict(False, f"the consumer got {page}")
+        fed += [fields[3] for _, fields in page]
+        start = b"(" + page[-1][0]
     lacking, lacking_load = len(keys - set(fed)), loaded - sum(key.startswith(b"flood") for key in fed)
     print(f"feed verify exits {c.cli('feed', 'verify', c.dir / 'feed').returncode}; {c.run('alerts')}")
     verdict(

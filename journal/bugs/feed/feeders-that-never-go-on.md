@@ -13,6 +13,6 @@
 
 Retiring the only feeder still leaves the feed on. To turn it off then would drop the records that its successor needs.
 
-**Test.** Also `a_page_on_a_slow_link_is_sent_once_and_again_only_if_it_is_lost`.
+**Test.** Also `a_page_on_a_slow_link_is_sent_once_and_again_only_if_it_is_lost`, `a_spare_takes_over_only_once_the_other_feeder_shows_no_work`, `a_share_gives_up_an_order_whose_beat_is_archived_without_it` and `a_retired_feeder_can_be_taken_off_the_list`.
 
 **Cost.** One small write to the store for each 2 s of a long beat.
