@@ -66,6 +66,9 @@ def flaws(scripts: set[str]) -> Iterator[str]:
             yield f"{name} is listed, but there is no such script"
         elif counts[name] != 1:
             yield f"{name} must be in exactly one of {', '.join(LISTS)}"
+    for name in sorted(OPEN):
+        if f"`{name}`" not in (ROOT / "README.md").read_text():
+            yield f"{name} is open, but is not among the README's known issues"
     for name, file, test in LISTS["guards.txt"]:
         source = (ROOT / file).read_text() if (ROOT / file).exists() else ""
         found = re.search(rf"((?:#\[.*\n *)+)(?:async )?fn {test}\(", source)
