@@ -23,6 +23,8 @@ pub struct Holding {
     pub disputes: u32,
     /// Restores have closed all its keys to clients.
     pub is_closed: bool,
+    /// Some of them are a standby's.
+    pub follows: bool,
 }
 
 /// The parts of `span` that no whole copy among `holdings` has.

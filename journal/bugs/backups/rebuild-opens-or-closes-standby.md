@@ -13,3 +13,5 @@
 **Not done.** The follower could close the open keys itself. But the two cases look alike to it, and in the second it would close a cluster that is in use. Replaying to the archive's end could repeat writes that clients have sent again.
 
 **Left.** If no copy of any of a standby's ranges is left, no node knows that it was one.
+
+**What failed.** The first fix learnt of the standby only from leaders' reports, and its tester took every range's majority away (`leaderless-standby-opened-by-rebuild`). The surviving copies now say so too.

@@ -13,3 +13,6 @@
 **Cost.** Earlier releases cannot read those records, so a standby is upgraded before its first cluster.
 
 **Left.** Beats that earlier releases archived have no such records.
+
+**What failed.** The test of this fix found two bugs in it. A copy that replayed an earlier release's entries made records that the others lacked, which stalled the feed beside a down node (`upgrade-after-restore-parts-feed-records`). Those entries now get none.
+And each restore divided a follower's spans for good, until the ranges' lists were full (`many-restores-wedge-standby`). It now joins them again.

@@ -89,6 +89,10 @@ fn in_step(ended: Result<Option<Vec<Staged>>>) -> Result<Vec<Staged>> {
     ended.or_else(|error| if error.is::<Overtaken>() { Ok(None) } else { Err(error) })?.context(Astray)
 }
 
+fn following(closed: &[Closed]) -> Vec<Staged> {
+    closed.iter().filter(|it| it.stage.followed().is_some()).map(|it| (it.span.clone(), it.stage)).collect()
+}
+
 fn start_of(hash: Hash) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }
@@ -390,8 +394,7 @@ impl Standby<'_> {
     }
 
     async fn take(&mut self, closed: &[Closed], least: u64) -> Result<Arc<Stored>> {
-        let following = closed.iter().filter(|it| it.stage.followed().is_some());
-        self.ranges = following.map(|it| (it.span.clone(), it.stage)).collect();
+        self.ranges = following(closed);
         let (highest, random) = (
             self.stages().map(|it| it.run).max().unwrap_or(0),
             u32::from_le_bytes(countersign_credentials::random()),
@@ -449,8 +452,10 @@ impl Standby<'_> {
             // No promotion can leave out a beat that has been begun.
             self.check_pieces(&manifest).await?;
         }
+        let mut is_divided = false;
         for stretch in stretches {
             let fold = self.fold(&stretch, &mut reading).await?;
+            is_divided |= fold.unfinished.parts(&Span::default()).any(|(_, it)| it.is_some());
             // Ranges take values before their stages change. Without this mark, a promotion from an archive that has lost the
             // manifest would open parts of its transactions.
             let begun = followed(self.run.unwrap_or(0), &manifest, 0);
@@ -464,6 +469,20 @@ impl Standby<'_> {
                 (stage.position() < to.position() && fold.changes(span)).then_some(to)
             })
             .await?;
+        }
+        // The first cluster's restores divide the spans. Ranges join those that are alike, and have room for only so many.
+        if is_divided {
+            self.sweep(&manifest).await?;
+            let joined = following(&self.closure.look_at(&Span::default()).await?);
+            let alike = |spans: &[Staged]| {
+                let closed = |(span, stage): Staged| Closed { span, stage, restore: Default::default() };
+                countersign_kv::restore::within(
+                    &Span::default(),
+                    &Vec::from_iter(spans.iter().cloned().map(closed)),
+                )
+            };
+            ensure!(alike(&joined) == alike(&self.ranges), Astray);
+            self.ranges = joined;
         }
         Ok(manifest)
     }

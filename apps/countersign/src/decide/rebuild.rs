@@ -341,6 +341,8 @@ impl<'a> Survey<'a> {
             );
             (!holding::gaps(&span, &closed).is_empty()).then(|| Slip::new("standby", reason))
         };
+        // Only leaders tell the approvers of it, and no range may have one.
+        let is_standby = is_standby || self.answers.values().flatten().flatten().any(|it| it.follows);
         named.iter().filter(|_| is_standby).filter_map(slip).collect()
     }
 
@@ -450,6 +452,7 @@ mod tests {
             is_doubted: false,
             disputes: 0,
             is_closed: false,
+            follows: false,
         }
     }
 
@@ -586,6 +589,8 @@ mod tests {
         };
         let copies = [vec![], vec![copy(map, 1, 1)], vec![Holding { is_closed: true, ..copy(map, 1, 1) }]];
         assert_eq!([true, false].map(|is| copies.clone().map(|it| slips(it, is))), [[1, 1, 0], [0; 3]]);
+        let other = Holding { span: map.span(RangeId(2)).unwrap(), follows: true, ..copy(map, 1, 1) };
+        assert_eq!(slips(vec![other], false), 1, "only a copy with no leader knows of the standby");
     }
 
     #[test]

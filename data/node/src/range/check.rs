@@ -199,7 +199,11 @@ impl Checker {
                     let listed = self.listed.take().filter(|_| purge::piece_of(&work.job).is_some());
                     let piece = listed.as_ref().and_then(|listed| listed.piece(copy.range()));
                     let mut effects = out.spare.take();
-                    let mut records = work.job.command().and_then(|it| stamps::blank(it, env));
+                    let mut records = work
+                        .job
+                        .command()
+                        .filter(|it| stamps::had_record(it, work.meaning))
+                        .and_then(|it| stamps::blank(it, env));
                     let work_out = |newest: &mut Newest| {
                         newest.taping(&mut records, |newest| {
                             work_out(&copy.summary, work, (bounds, piece), newest, &mut effects, &mut deleted)

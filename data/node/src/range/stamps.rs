@@ -6,7 +6,9 @@ use countersign_kv::snapshot::List;
 use countersign_kv::taping;
 use countersign_types::command::{Command, Effect, Op, Route};
 use countersign_types::feed::{Beat, Change, Stamp, Tape};
+use countersign_types::restore::RestoreStep;
 use countersign_types::transaction::Ask;
+use countersign_types::wire::replica::Meaning;
 use countersign_types::{Bytes, Span, keys};
 
 use crate::env::Env;
@@ -40,6 +42,15 @@ pub fn routers(sealed: Option<Stamp>) -> Stamp {
 /// The same for a reader's, which can at most bring the range to a beat that has `begun`.
 pub fn readers(sealed: Option<Stamp>, begun: Beat) -> Stamp {
     Stamp::start_of(sealed.unwrap_or_default().beat.min(begun))
+}
+
+/// Whether an entry of this meaning may have a record. Copies that an earlier release has taken past it made none for a
+/// restore's change of stage, and those that replay it must agree with them.
+#[inline]
+pub fn had_record(command: &Command, meaning: Meaning) -> bool {
+    meaning > countersign_kv::FIRST_MEANING
+        || !matches!(command, Command::Restore(step)
+            if matches!(**step, RestoreStep::Advance { .. } | RestoreStep::ReleasedAdvance { .. }))
 }
 
 /// Where a write that is about to be worked out notes its changes, if the node keeps records.
@@ -97,4 +108,13 @@ fn one(span: &Span, write: impl FnOnce(&mut Tape)) -> Box<Taped> {
     write(&mut tape);
     tape.end_record();
     Taped { home: span.start.clone(), tape, is_finish: false, is_restores: false }.into()
+}
+
+#[test]
+fn an_earlier_releases_change_of_stage_gets_no_record_in_a_replay() {
+    let step =
+        RestoreStep::Advance { restore: Box::default(), span: Span::default(), from: Vec::new(), to: None };
+    let (command, meanings) =
+        (Command::Restore(step.into()), [countersign_kv::FIRST_MEANING, countersign_kv::MEANING]);
+    assert_eq!(meanings.map(|meaning| had_record(&command, meaning)), [false, true]);
 }
