@@ -104,7 +104,7 @@ pub(crate) struct Account {
     pub recalled: Option<Box<Link>>,
     /// The index of that, even after the log has it again.
     pub noted_before: Index,
-    /// The debt that operators have forgiven. Its node may return with a new key and an empty disk, and recall that.
+    /// The debt that operators have forgiven or vouched for. Its node may return with an empty disk, and recall that.
     pub waived: Option<Box<Link>>,
     /// How far it has shown, by their hash, that it has passed this copy's very entries.
     shown: Index,

@@ -11,6 +11,8 @@ and forgives only peers that have been silent throughout that wait. A vouch for 
 
 **Wrong guess.** We first forgave only retired nodes, having taken that for what `draft revoke` does. The scenarios revoke that way, and so passed.
 
+**What the fix broke.** In the simulator (`forks`, seed 3), a liar came back on an empty disk and repeated its false claim to the copy that had noted it. Only that copy was shown as waiting, so no vouch reached the other. A vouched copy now tells its creditors that they may stop repeating its own word.
+
 **Tests.** `data/node/tests/scenarios/pardons.rs`, and the script `rotation-lets-liar-lose-write`, also with `VOUCH=1`.
 
-**Cost.** A range that has both an unproved disk and a missing write needs a second vouch. So does one whose liar was only given a new key, or was revoked by an earlier release's proposal.
+**Cost.** A range that has both a missing write and an unproved disk or a single source needs a second vouch. The independent test of this fix found the latter. We kept it, since the first vouch does not tell operators that a write is known to be lost. So does one whose liar was only given a new key, or was revoked by an earlier release's proposal.

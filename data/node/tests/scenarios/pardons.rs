@@ -7,7 +7,7 @@ use countersign_types::vouch;
 use crate::cluster::{Cluster, bytes};
 use crate::keys::replace_key;
 use crate::moves::has_entries;
-use crate::parting::deny_a_write;
+use crate::parting::{deny_a_write, lose_a_disk_beside_a_liar};
 
 /// Only the second voter has the write to `a`, and it is down. The third has noted it, and the first denies it.
 /// Operators have drafted their decision before that.
@@ -68,4 +68,17 @@ fn a_range_goes_on_without_what_only_a_revoked_node_has_claimed() {
     });
     cluster.run(5_000);
     cluster.assert_holds("b");
+}
+
+#[test]
+fn a_vouch_for_one_copy_ends_a_claim_that_an_emptied_one_only_repeats_to_it() {
+    for is_emptied in [true, false] {
+        let mut cluster = lose_a_disk_beside_a_liar(is_emptied);
+        let [.., third] = cluster.voters();
+        let (ticket, _) = cluster.node(third).unwrap().owing().unwrap();
+        cluster.amend(|charter| _ = charter.vouched_starts.insert(third, ticket));
+        cluster.run(10_000);
+        assert_eq!(cluster.node(third).unwrap().owing(), None);
+        cluster.assert_holds("b");
+    }
 }

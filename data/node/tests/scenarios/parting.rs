@@ -125,7 +125,7 @@ fn a_liar_cannot_use_up_the_terms_of_a_range_that_is_yet_to_be_split_off() {
 }
 
 /// The third copy has only noted the write. No honest disk has it any more, but the third copy knows of it.
-fn lose_a_disk_beside_a_liar(is_emptied: bool) -> Cluster {
+pub fn lose_a_disk_beside_a_liar(is_emptied: bool) -> Cluster {
     let mut cluster = Cluster::new(3, 1);
     let [liar, second, third] = cluster.voters();
     cluster.write("b");

@@ -333,6 +333,13 @@ impl<C: Change> Raft<C> {
             }
         }
         account.recalled.take_if(|link| answer.waived == Some(**link));
+        if account
+            .entrusted
+            .as_deref()
+            .is_some_and(|link| answer.waived == Some(*link) && !log.includes(link))
+        {
+            account.entrusted = log.link_at(account.doubt).map(Box::new);
+        }
         // Unless it spoke in a later term than this whole log, it may since have noted entries that rest on that one.
         if let Some(link) = answer.overruled.filter(|link| log.holds_link(link) && log.last().term < term) {
             account.overruled = link.at.index;
@@ -445,9 +452,16 @@ impl<C: Change> Raft<C> {
     }
 
     /// Operators let the range go on without the entries that this copy's disk has lost, if no other copy gives them.
+    ///
+    /// A creditor that has lost its disk may only be repeating what this copy has told it, and need not be waiting itself.
+    /// So it is told that it may stop.
     pub fn pardon(&mut self) {
-        self.state.accounts.pardoned_in = Some(self.state.term);
-        self.state.accounts.others.iter_mut().for_each(|account| account.recalled = None);
+        let State { accounts, log, term, .. } = &mut self.state;
+        accounts.pardoned_in = Some(*term);
+        for account in &mut accounts.others {
+            let lacked = account.debt.as_ref().map(|debt| debt.link).filter(|link| !log.includes(link));
+            (account.recalled, account.waived) = (None, lacked.map(Box::new).or(account.waived.take()));
+        }
     }
 }
 
