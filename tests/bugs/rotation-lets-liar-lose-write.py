@@ -26,8 +26,8 @@ isolate()
 control, vouches = os.environ.get("CONTROL"), os.environ.get("VOUCH")
 
 
-def attempt() -> int:
-    with Cluster(nodes=3, racks=3, ranges=3, dead_after="10s", memory="128MiB") as c:
+def attempt(base_port: int) -> int:
+    with Cluster(nodes=3, racks=3, ranges=3, dead_after="10s", memory="128MiB", base_port=base_port) as c:
         nodes, described = c.named(role="node"), c.dir / "cluster.json"
         fill(c.conn(), [("a", 1)])
         # The drill plays the last node, in the range that it leads, and tells the first.
@@ -99,5 +99,6 @@ def attempt() -> int:
 
 
 # The lie lasts only seconds, so the amendment can miss it.
-count = attempt() or attempt()
+# The node that the drill has started may still hold its port after the first attempt.
+count = attempt(7000) or attempt(7200)
 verdict(not count, f"{count} of the liar's attempts took effect")
