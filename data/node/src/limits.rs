@@ -379,6 +379,8 @@ pub const KEEP_MISSED_MS: Millis = 250;
 pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
 /// A copy whose log contradicts a debt for this long asks for operators. By then a new term has had time to mend that.
 pub const OWING_MS: Millis = 5000;
+/// So does one that has lacked a debt, and committed nothing, through this many terms.
+pub const FRUITLESS_TERMS: u64 = 16;
 /// A preview keeps a link whenever its entries weigh this much, since its copy must hold them all before it applies any.
 pub const PREVIEW_LINK_BYTES: usize = 256 << 10;
 /// So many take 6 MiB, and cover over 2 GiB of usual entries. A liar could send more without end.

@@ -17,4 +17,4 @@ and forgives only peers that have been silent throughout that wait. A vouch for 
 
 **Cost.** A range that has both a missing write and an unproved disk or a single source needs a second vouch. The independent test of this fix found the latter. We kept it, since the first vouch does not tell operators that a write is known to be lost. So does one whose liar was only given a new key, or was revoked by an earlier release's proposal.
 
-**Left.** In 2 of 150 seeds of `forks` (105 and 116), a range stayed down after its liar came back emptied with the same key, however often operators vouched. Its terms go on rising, and a copy that lacks a debt never yields, so no vouch reaches it. Showing such a copy as waiting should end that. No write was lost.
+**And then.** In 2 of 150 seeds of `forks` (105 and 116), a range stayed down after its liar came back emptied with the same key, however often operators vouched. Its terms went on rising, and a copy that lacked a debt never yielded, so no vouch reached it. Such a copy now counts as waiting after 16 terms with no commit. Both seeds pass, and no other test shows it.

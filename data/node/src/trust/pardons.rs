@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_raft::{Environment, Index};
+use countersign_raft::{Environment, Index, Position};
 use countersign_types::vouch::Ticket;
 use countersign_types::{Millis, ProcessId, RangeId};
 
 use super::signers;
 use crate::env::Env;
 use crate::executor::Executor;
-use crate::limits::OWING_MS;
+use crate::limits::{FRUITLESS_TERMS, OWING_MS};
 use crate::replica::copy::Replica;
 use crate::transfer::single_source;
 
@@ -61,9 +61,10 @@ fn is_silent(node: ProcessId, env: &Env) -> bool {
     env.is_out(node) && !env.hears(node)
 }
 
-/// The copies that owe entries which they cannot get or cannot keep, as of the last heartbeat.
+/// The copies that owe entries which they cannot get or cannot keep, as of the last heartbeat. And for each that lacks
+/// a debt at all, its commit index and the term in which it got there.
 #[derive(Default)]
-pub struct Owing(BTreeMap<RangeId, Wait>);
+pub struct Owing(BTreeMap<RangeId, Wait>, BTreeMap<RangeId, Position>);
 
 struct Wait {
     commit: Index,
@@ -76,8 +77,15 @@ struct Wait {
 impl Owing {
     pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env) {
         let (raft, range) = (&replica.state.raft, replica.state.range());
+        let mut is_stranded = false;
+        if raft.creditors().next().is_some() {
+            let now = Position { term: raft.term(), index: raft.commit().index };
+            let since = last.1.get(&range).copied().filter(|it| it.index == now.index).unwrap_or(now);
+            self.1.insert(range, since);
+            is_stranded = now.term.saturating_sub(since.term) >= FRUITLESS_TERMS;
+        }
         // Any other may still get them from its leader, or in an image.
-        if raft.is_yielding() || raft.cannot_take_best_log() {
+        if is_stranded || raft.is_yielding() || raft.cannot_take_best_log() {
             let (commit, leader) = (raft.commit().index, raft.known_leader().map(|seat| seat.node));
             // Applying its leader's entries brings it no nearer to a debt that only another copy claims.
             let has_gained = |earlier: &Wait| {
