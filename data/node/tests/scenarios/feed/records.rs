@@ -229,10 +229,8 @@ fn a_range_that_has_absorbed_hundreds_loses_no_record_while_the_feeder_is_away_o
             );
             fed.decide(&countersign_rules::Entry::Unpin(unpin));
         }
-        let until_ms = fed.now.steady_ms + 1_200_000;
-        while fed.map().range_count() > 1 {
-            assert!(fed.now.steady_ms < until_ms, "they do not merge:\n{}", fed.describe());
-            fed.run(1_000);
+        while let count @ 2.. = fed.map().range_count() {
+            fed.run_until("some merged", |it| it.map().range_count() < count);
         }
         // The feeder learns of the merges first.
         let quiet = Box::new(|sent: Sent| Some(sent).filter(|it| !matches!(it.message, Message::Feed(_))));
