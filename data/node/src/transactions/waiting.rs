@@ -230,7 +230,12 @@ impl Waiting {
     fn clear_way(&self, place: Place, Executor { services, .. }: &mut Executor) -> Result<(), DiskError> {
         let waiter = &self.waiters[&place];
         if self.is_foremost(place, waiter) {
-            let hints = in_the_way(&waiter.call.command, &mut *services.store)?;
+            // A command of one tag has no one resolved, so whoever is in its way is in the way of those behind it.
+            let is_plain = |other: &&Waiter| other.call.command.seniority().is_none();
+            let ahead = waiter.locks.iter().flat_map(|lock| self.by_lock[lock].range(..place));
+            let ahead = BTreeSet::from_iter(ahead).into_iter().map(|it| &self.waiters[it]).filter(is_plain);
+            let awaited = ahead.chain([waiter]).flat_map(|it| &it.locks).map(|lock| &lock[..]).collect();
+            let hints = in_the_way(&waiter.call.command, &awaited, &mut *services.store)?;
             let message = (!hints.is_empty()).then_some(TransactionMessage::InTheWay(hints));
             services.outgoing.out.send_any(waiter.call.from, message);
         }
@@ -260,13 +265,15 @@ fn may_hold_locks(command: &Command) -> bool {
     command.seniority().is_some() && !is_first
 }
 
-/// The younger transactions that hold a row which this step names. One that could share the row counts too, since it
+/// The younger transactions that hold one of these locks. One that could share the row counts too, since it
 /// may be holding up a command that this one must not pass.
-fn in_the_way(command: &Command, store: &mut dyn Rows) -> Result<Vec<Hint>, DiskError> {
+fn in_the_way(
+    command: &Command,
+    awaited: &BTreeSet<&[u8]>,
+    store: &mut dyn Rows,
+) -> Result<Vec<Hint>, DiskError> {
     let (Command::Across(step), Some(own)) = (command, command.seniority()) else { return Ok(Vec::new()) };
-    let (wants, mut hints) = (wanted_by(command), Vec::new());
-    let is_wanted =
-        |space, key: &Bytes| wants.binary_search_by(|it| (it.space, &it.key).cmp(&(space, key))).is_ok();
+    let mut hints = Vec::new();
     store.scan(
         Space::Locks,
         &Span::prefixed(&rows::holders_prefix(&step.tag)),
@@ -275,7 +282,7 @@ fn in_the_way(command: &Command, store: &mut dyn Rows) -> Result<Vec<Hint>, Disk
             if let Some(Subject::Holder(tag, name)) = rows::subject(key)
                 && let Some(Ok(Holder { since, home, locks, .. })) = value.map(codec::decode)
                 && (since, name.driver) > own
-                && locks.iter().any(|(space, key, _)| is_wanted(*space, key))
+                && locks.iter().any(|(space, key, _)| awaited.contains(&lock_key(*space, key)[..]))
             {
                 hints.push(Hint { name, home, tag: Some(tag) });
             }
