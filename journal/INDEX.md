@@ -145,6 +145,7 @@
 - [A snapshot's id proves its moment](decisions/an-id-that-proves-its-moment.md). The id is a hash over every range's last change and a secret, so no leader can open it early or late.
 - [Backups of one moment](decisions/backups-of-one-moment.md). A plan with receipts, and fingerprints to find what changed.
 - [A backup in which balances agree with their records](decisions/backups.md). Each range is read with a catch-up from its log. **Later reversed.** A backup now reads a snapshot of the cluster.
+- [Only one of two goes on alone](decisions/claims.md). Built, but not yet part of the product: a node claims a peer at the approvers before it leaves that peer out, so that one liar and one cut link lose nothing.
 - [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.
 - [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
@@ -231,6 +232,7 @@
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
 - [Checking the aged store, expiry by cut-off, and streamed images](measurements/checking-the-aged-store.md). Reading found no lost data and no id that ends early. It found one way for honest copies to differ: a split during an unfinished restore. Nothing was run.
+- [Checking the changed tests of format 7](measurements/checking-the-changed-tests-of-format-7.md). A model that wrote none of the changes read them and ran nothing: most are as strict or stricter, but one workload now avoids a real bug, and several checks allow more.
 - [Checking the feed, restores to a moment and the standby](measurements/checking-the-feed.md). Under faults, the feed, restores and promoted standbys matched what clients were told. Reading the code found a promotion that tears transactions, one that damage blocks, and a leak of `ONCE` ids.
 - [Checking the last changes](measurements/checking-the-last-changes.md). Five short runs of `c8314abe` showed no loss, wrong answer or crash in 2.3 million replies. One changed check is looser than it needs to be. The last build, `ecb0a14a`, was not run.
 - [Checking the last fix](measurements/checking-the-last-fix.md). Five runs of `31baf0c3` and two of `9878d14a` on real processes showed no loss or wrong answer. At the first, two of five voters traded the lead in 7 of 150 staged cases. The second ends that, but adds a stall: a key that is altered on a leader cannot be read for as long as that leader gets no manifests.
@@ -422,10 +424,12 @@
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
 - [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
+- [A stopping router ignored a user's removal](bugs/clients/stopping-router-ignores-removal.md)
 - [In a long pipeline a delete still overtook a write that got TAGFULL](bugs/clients/tagfull-overtaken-in-long-pipeline.md)
 - [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](bugs/clients/tagfull-overtaken.md)
 - [`TAGFULL` outlasted both of its cures](bugs/clients/tagfull-sticks.md)
 - [Writes overtook one that had failed](bugs/clients/tryagain-leaves-a-gap.md)
+- [Two reads made two payments wait for each other](bugs/clients/two-reads-deadlock-payments.md)
 - [A purge that got UNKNOWN deleted later writes](bugs/clients/unknown-delrange-lands-late.md)
 - [An `UNKNOWN` write across tags landed after the connection's next write](bugs/clients/unknown-write-lands-after-next.md)
 - [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
@@ -519,6 +523,7 @@
 - [Read errors that passed made nodes throw sound tables away](bugs/disks/passing-read-errors.md)
 - [Many small purges swelled the manifest](bugs/disks/purge-pieces-memory.md)
 - [Remembered replies took a repairing node far past its memory](bugs/disks/repair-memory-old-replies.md)
+- [A list's repeated write overwrote bytes that its index might name](bugs/disks/repeated-list-write.md)
 - [A leader whose disk read slowly went on leading](bugs/disks/slow-reads-keep-leader.md)
 - [A lost or old store passed for a sound disk](bugs/disks/store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](bugs/disks/store-sync-hangs.md)
@@ -564,8 +569,10 @@
 - [Consumers skipped records unawares, in three ways](bugs/feed/consumers-skip-records.md)
 - [`status` and `health` knew nothing of feeders](bugs/feed/feeders-not-watched.md)
 - [Feeders and spares that never went on](bugs/feed/feeders-that-never-go-on.md)
+- [A copy that crashes and then takes an image lacks its last entry's record](bugs/feed/image-drops-last-record.md)
 - [The lag read seconds when it was a minute, and `health` knew of no gap](bugs/feed/lag-and-gaps-unseen.md)
 - [A range that had absorbed hundreds lost records in every beat](bugs/feed/merged-range-loses-records.md)
+- [Mirrors still passed for the archive, and others' ids for its own](bugs/feed/mirrors-pass-for-the-archive.md)
 - [An outage gave a gap for records that every node had](bugs/feed/outage-gives-false-gap.md)
 - [A user was shown a wider `DELRANGE` than had run](bugs/feed/purge-shown-too-wide.md)
 - [A range went back after two lost disks, and the feed had no gap](bugs/feed/range-goes-back-with-no-gap.md)
@@ -606,6 +613,7 @@
 - [An approver that caught up accused a new key of the old key's offence](bugs/operators/ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](bugs/operators/epoch-at-genesis-misleads-tools.md)
 - [An export replaced an earlier file](bugs/operators/export-replaces-file.md)
+- [A settlement whose `submit` failed can take effect after its withdrawal](bugs/operators/failed-settlement-outlives-withdrawal.md)
 - [`charter --fetch` kept an amendment that the log had refused](bugs/operators/fetch-keeps-refused-amendment.md)
 - [The first step of a rotation waited for nothing](bugs/operators/first-step-waits-for-nothing.md)
 - [A key that was given in place of its file was printed](bugs/operators/key-as-argument-printed.md)
@@ -613,13 +621,16 @@
 - [A command whose result was lost exited with 0](bugs/operators/lost-output-exits-0.md)
 - [A new accusation was shown as ended](bugs/operators/new-accusation-shown-as-ended.md)
 - [`health` blamed a silent node while every node ran](bugs/operators/new-keys-blame-silent-node.md)
+- [An old inventory with one more operator lowered the signatures needed](bugs/operators/old-inventory-lowers-signatures-needed.md)
 - [An old inventory brought back a removed operator](bugs/operators/old-inventory-readmits-removed-operator.md)
+- [An old inventory retired the last feeder](bugs/operators/old-inventory-retires-last-feeder.md)
 - [An alert called a range's last copy safe, and advised revoking it](bugs/operators/one-source-alert-says-safe.md)
 - [A password that was given in place of its file was printed](bugs/operators/password-as-argument-printed.md)
 - [The console overstated a repair of overwritten data](bugs/operators/repair-overstated.md)
 - [An alert lost the key on which copies differed](bugs/operators/repeat-hides-the-key.md)
 - [The advice for waiting copies led nowhere, or made things worse](bugs/operators/retire-ends-wait-for-voter.md)
 - [A retired member's alerts hid those of its namesake](bugs/operators/reused-name-hides-alert.md)
+- [Revoked keys blocked their own rotation](bugs/operators/revoked-keys-block-their-rotation.md)
 - [A second revocation stopped ranges or the log, with no slip](bugs/operators/second-revocation-stops-ranges.md)
 - [Two proposals together stopped ranges](bugs/operators/separate-rotations-stop-ranges.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](bugs/operators/sign-reviews-against-rival-charter.md)
@@ -725,6 +736,7 @@
 - [A leader said that all held entries which its own disk lacked](bugs/replication/leader-tail-not-kept.md)
 - [What is still the leader's word](bugs/replication/leaders-word.md)
 - [A lying node could stop a range for good](bugs/replication/left-by-a-liar.md)
+- [A liar loses writes beside one cut link](bugs/replication/liar-and-cut-link.md)
 - [A liar and a lost disk made a range forget a write that its third copy had noted](bugs/replication/liar-and-lost-disk.md)
 - [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
 - [A loss went unreported after 64 merges](bugs/replication/loss-unreported-after-many-merges.md)
@@ -737,6 +749,7 @@
 - [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
 - [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)
+- [Stalls that were over made the next failover take 15 s](bugs/replication/past-stalls-stretch-failover.md)
 - [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
 - [A node went on probation after its trouble had ended](bugs/replication/probation-for-a-fading-cost.md)
 - [A purge behind a lock made honest copies differ](bugs/replication/purge-behind-a-lock.md)
