@@ -408,7 +408,7 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
         },
         Kind::RecordsDelayed => Text {
             summary: "{who} has more to record than the command log takes from it for now.",
-            effect: "`audit` lacks its latest purges, reads or changes of users. They wait in its data folder.",
+            effect: "The audit lacks its latest purges, reads or changes of users. They wait in its data folder.",
             data: (Safe, "Only the audit is behind."),
             next: "Keep that folder until the reports stop. See the routers' access logs for the users that it names.",
         },
