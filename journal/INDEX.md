@@ -336,6 +336,7 @@
 ## Bugs: checks
 
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
+- [A heartbeat could spoil the staging of a dropped write](bugs/checks/heartbeat-reveals-staged-old-disk.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
 - [One gap turned off a seed's checks of the feed](bugs/checks/one-gap-blinds-feed-checks.md)
 - [The drill `redirect` blamed a router for asking a new copy](bugs/checks/redirect-to-a-new-copy.md)

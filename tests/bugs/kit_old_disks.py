@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -65,9 +66,15 @@ def drop_a_write(c: Cluster) -> str:
     until(lambda: r("SET", KEY, "old") == b"OK", 10, "a write")
     time.sleep(1.5)
     wal, backup = Path(c.processes[a]["data_dir"]) / "wal", c.scratch / "wal-before"
+    # A heartbeat after the backup would show the approvers that the disk is old, and no vouch covers such a disk.
+    ports = ",".join(c.processes[name]["address"].rsplit(":", 1)[1] for name in c.named(role="approver"))
+    rule = f"tcp dport {{ {ports} }} reject with tcp reset"
+    table = f"table inet cuts {{ chain out {{ type filter hook output priority 0\n{rule}\n}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
     shutil.copytree(wal, backup)
     assert r("SET", KEY, "new") == b"OK"
     c.stop([a, dark])
+    c.cut()
     shutil.rmtree(wal)
     shutil.copytree(backup, wal)
     shutil.rmtree(c.dir / "run" / a)
