@@ -376,7 +376,7 @@
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
 - [After a failover, a `Lock` waited behind the reads that waited for it](bugs/clients/lock-waits-for-its-own-waiters.md)
 - [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
-- [The manual was wrong about `MGET`, `EXISTS` and `DEL` beyond the limits](bugs/clients/long-delete-in-one-tag-refused.md)
+- [`MGET`, `EXISTS` and `DEL` of over 5,000 keys of one tag are refused](bugs/clients/long-delete-in-one-tag-refused.md)
 - [One command with long keys got others' writes refused by a slow log](bugs/clients/long-keys-fail-slow-log.md)
 - [A burst of refusals with long keys filled the access log's disk](bugs/clients/many-refusals-fill-log.md)
 - [A range that kept absorbing its neighbours never ticked](bugs/clients/merges-stop-id-clock.md)

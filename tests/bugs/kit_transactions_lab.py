@@ -1,30 +1,15 @@
 """What the scripts about transactions across tags share."""
 
-import contextlib
-import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
-from kit import Cluster, Conn, now
+import kit_ranges_lab
+from kit import Conn, now
 
-
-@contextlib.contextmanager
-def divided(*bounds: str, **flags: Any) -> Iterator[Cluster]:
-    """A cluster with a range starting at each of these keys, in which nothing moves."""
-    with tempfile.NamedTemporaryFile("w") as keys:
-        keys.write("".join(f"{bound}\n" for bound in bounds))
-        keys.flush()
-        usual: dict[str, Any] = {
-            "nodes": 3,
-            "racks": 3,
-            "dead_after": "10m",
-            "memory": "256MiB",
-            "balance_moves_per_minute": 0,
-        }
-        with Cluster(split_keys=keys.name, **(usual | flags)) as cluster:
-            yield cluster
+divided = partial(kit_ranges_lab.divided, memory="256MiB")
 
 
 def mset(keys: list[str], value: object = 1) -> tuple[object, ...]:
