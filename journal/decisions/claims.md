@@ -1,17 +1,6 @@
 # Only one of two goes on alone
 
-> **The data path.** Built, but not yet part of the product: a node claims a peer at the approvers before it leaves that peer out, so that one liar and one cut link lose nothing.
-
-[The patch](claims.patch) has the code, its tests, the model and the manual's changes. It changes every failover, and was ready too late for an independent test. The rest of this page describes the patch.
-
-| Check of the patch, once each | Result |
-|---|---|
-| The node's 612 scenarios, and the tests of liars and of the router | Passed |
-| The simulator's seeds of CI, without those of the feed | Passed |
-| 40 fault tests (`each_fault`, `proofs`, `restarts`, `sites`, `spare`, `floods`) | 39 passed, and one needs an earlier release and did not run |
-| Four tests of drills, with those of a lying node | Passed |
-| `liar-beside-cut-link-loses-write` | None of the liar's two attempts took effect. Without the patch both do |
-| Not run | The rest of CI, scenarios without early entries, new seeds, a large cluster, the changed planted bugs, and a simulated liar beside cuts |
+> **The data path.** A node claims a peer at the approvers before it leaves that peer out, so that one liar and one cut link lose nothing.
 
 **Problem.** Two honest copies that could not hear each other both went on, and [a third that lied gave them different histories](../bugs/replication/liar-and-cut-link.md).
 Three parties cannot tell that from a failure, so a fourth must choose. Yet the loss of a site, with two approvers in it, must still heal.

@@ -17,6 +17,7 @@ use countersign_types::{
 use crate::alerts::Alerts;
 use crate::batches::Batches;
 use crate::budget::Budget;
+use crate::claims::Register;
 use crate::clock::LogClock;
 use crate::decisions::{Decisions, Submission};
 use crate::draw::Draw;
@@ -47,6 +48,7 @@ pub struct Approver {
     decisions: Decisions,
     watch: Watch,
     starts: Starts,
+    claims: Register,
     testifier: Testifier,
     hearing: Hearing,
     neglect: Neglect,
@@ -92,6 +94,7 @@ impl Approver {
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
             starts,
+            claims: Register::new(now.steady_ms),
             alerts,
             chain,
         })
@@ -153,6 +156,10 @@ impl Approver {
                     self.watch.note_height(from.id, head.height);
                 }
                 chain.handle_message(now, from, message, out);
+            }
+            (Role::Node, Message::Health(HealthMessage::Claims(mut claims))) => {
+                claims.peers.retain(|&peer, _| chain.charter().member(peer).is_some());
+                out.send_any(from, self.claims.note(from.id, claims, now.steady_ms));
             }
             (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
                 let (nonce, head) = (heartbeat.nonce, chain.head());
@@ -413,6 +420,10 @@ impl Machine for Approver {
         let gap_ms = now.steady_ms - std::mem::replace(&mut self.ticked_ms, now.steady_ms);
         if gap_ms >= PAUSE_MS {
             self.watch.note_pause(now, gap_ms);
+            self.claims = Register::new(now.steady_ms);
+        }
+        for (node, rivals) in self.claims.tick(now.steady_ms, |node| self.watch.hears(now, node)) {
+            out.send(node, rivals);
         }
         let is_log_moving = self.chain.is_fresh(now) && !self.clock.has_stopped(now);
         self.neglect.tick(gap_ms, is_log_moving, self.chain.map());

@@ -19,6 +19,7 @@ mod approver;
 mod ballot_box;
 mod batches;
 mod budget;
+mod claims;
 mod clock;
 pub mod consensus;
 mod decisions;

@@ -232,6 +232,8 @@ pub const OWN_PAUSE_MS: Millis = 200;
 pub const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
 /// An approver's list of suspects is disregarded after this time.
 pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
+/// A node waits for no answer to its claims from an approver that has been silent for this long.
+pub const APPROVER_SILENT_MS: Millis = 5 * HEARTBEAT_MS / 2;
 /// One of them is honest. A liar alone could have every node probe every other, or shield a stalled node.
 pub const ENOUGH_APPROVERS: usize = 2;
 /// Bounds on how long a node goes without hearing from the cluster, before it takes itself for cut off.

@@ -157,6 +157,7 @@ impl Machine for Node {
         env.clock = now;
         env.chain.handle_link_down(now, peer, &mut services.outgoing.out);
         self.server.reminders.lose(peer);
+        env.peers.alone.claims.note_closed_link(peer.id);
         if peer.guest == 0 && env.role(peer.id) == Some(Role::Node) {
             self.heartbeats.note_closed_link(peer.id, env);
         }

@@ -165,11 +165,8 @@ impl Leases {
 
     #[inline(never)]
     fn cover_by_lists(&self, (voter, held): (ProcessId, &Held), answerers: &Crew, begun_ms: Millis) -> Cover {
-        // If each of the two has gone on without the other, both have failed, which no read can make up for.
-        let is_without = |node: ProcessId| {
-            let own = &self.held[usize::from(node.0)];
-            own.covers(begun_ms) && own.listing(voter, begun_ms) == Some(Listing::Out)
-        };
+        let is_without =
+            |node| self.is_without([node, voter], begun_ms) && !self.have_parted([node, voter], begun_ms);
         let is_waived = |node: ProcessId| held.asked_ms < self.held[usize::from(node.0)].waived_until_ms;
         let is_told =
             |node| held.covers(begun_ms) && !is_waived(node) && held.listing(node, begun_ms).is_none();
@@ -180,6 +177,24 @@ impl Leases {
         } else {
             Cover::Doubtful
         }
+    }
+
+    fn is_without(&self, [node, peer]: [ProcessId; 2], begun_ms: Millis) -> bool {
+        let held = &self.held[usize::from(node.0)];
+        held.covers(begun_ms) && matches!(held.listing(peer, begun_ms), Some(Listing::Out | Listing::Behind))
+    }
+
+    /// Whether the `answerer` goes on without a `voter` that has itself backed writes without the answerer. No answer of its
+    /// counts then, even through the log, unless the voter gives the same.
+    pub fn have_parted(&self, [answerer, voter]: [ProcessId; 2], now_ms: Millis) -> bool {
+        let last_word = |node: ProcessId, peer| {
+            self.held
+                .get(usize::from(node.0))?
+                .listing(peer, Millis::MAX)
+                .filter(|_| self.is_giving(node, now_ms))
+        };
+        last_word(voter, answerer) == Some(Listing::Behind)
+            && matches!(last_word(answerer, voter), Some(Listing::Out | Listing::Behind))
     }
 
     /// Whether a lease that would cover the moment has been asked for, and has not come.

@@ -6,7 +6,7 @@
 use countersign_types::encoded::EncodedReply;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::Confirmations;
-use countersign_types::wire::client::{Outcome, Stamped, Wanted};
+use countersign_types::wire::client::{Crew, Outcome, Stamped, Wanted};
 use countersign_types::{Now, ProcessId, feed};
 
 use crate::Router;
@@ -38,7 +38,7 @@ impl Router {
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
-        let (mut lacking, mut spoiled) = (least_followers(voters), None);
+        let (mut lacking, mut spoiled, mut agreed) = (least_followers(voters), None, Crew::of(leader));
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = confirmations.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
@@ -55,6 +55,7 @@ impl Router {
                     self.stamp = self.stamp.max(stamp);
                 }
                 self.links[node].refresh();
+                agreed = agreed.with(node).unwrap_or(agreed);
                 lacking -= 1
             } else {
                 spoiled = Some(node)
@@ -62,6 +63,17 @@ impl Router {
             if lacking == 0 {
                 break;
             }
+        }
+        let has_parted = |&voter: &ProcessId| {
+            !agreed.has(voter)
+                && agreed.nodes().any(|node| self.leases.have_parted([node, voter], now.steady_ms))
+        };
+        if lacking == 0 && !command.writes && members.iter().any(has_parted) {
+            members.iter().for_each(|&voter| self.leases.need(voter, now.steady_ms));
+            if pending.stage == Stage::Sent(leader) {
+                self.handle_refusal(now, leader, number, Outcome::Interrupted);
+            }
+            return;
         }
         if lacking == 0 {
             return self.settle(now, number, leader, reply);

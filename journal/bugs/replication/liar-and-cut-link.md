@@ -6,6 +6,6 @@
 
 **Cause.** Each of the two left the other out after 400 ms, or 5 s after its own restart, though approvers heard both. A router that held both their leases still took a read.
 
-**Open.** [A patch](../../decisions/claims.md) fixes it, and awaits an independent test. With it only one of the two goes on, a restarted node waits for a peer that approvers hear, and a router refuses reads between two that have parted.
+**Fix.** With [claims](../../decisions/claims.md) only one of the two goes on, a restarted node waits for a peer that approvers hear, and a router refuses reads between two that have parted.
 
-**Tests.** `known_issue_a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other`, and the script `liar-beside-cut-link-loses-write`.
+**Tests.** `a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other`, and the script `liar-beside-cut-link-loses-write`.

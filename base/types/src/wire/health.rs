@@ -1,5 +1,7 @@
 //! Liveness: between pairs of processes, and from nodes and routers to approvers.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::roll::Running;
@@ -122,6 +124,30 @@ pub enum HealthMessage {
     Transacted(bool),
     /// From each process to every approver, as often as heartbeats. An embedded client sends none.
     Running(Running),
+    /// From a node to approvers, when they change and as often as heartbeats.
+    Claims(Claims),
+    /// An approver's answer: the peers that claim the node, as of the start and the serial that it had `read` last.
+    /// It also says that unasked when they change.
+    Rivals {
+        read: Option<(StartId, u64)>,
+        rivals: BTreeMap<ProcessId, Need>,
+    },
+}
+
+/// The peers that a node goes on without, or is about to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims {
+    pub start: StartId,
+    /// Counts that start's changes.
+    pub serial: u64,
+    pub peers: BTreeMap<ProcessId, Need>,
+}
+
+/// Whether the claimant hears a quorum of any range that it shares with the peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    Some,
+    None,
 }
 
 /// What a node tells a peer, so that each can judge whether to go on without the other.
@@ -160,6 +186,8 @@ pub enum Listing {
     /// The node is about to go on without it, or has yet to tell it what passed while it was out.
     Unsettled,
     Out,
+    /// It is out, and has missed entries that the node has backed.
+    Behind,
     /// It has been told, within the last [`LEASE_MEMORY_MS`]. What it answered before that may have been old.
     Told,
 }

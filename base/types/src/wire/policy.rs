@@ -172,6 +172,9 @@ kinds! {
     Feed::AskRows:        &[Reader]   => NODE,        SMALL;
     Feed::Rows:           NODE        => &[Reader],   PAGE;
     Feed::Sent:           NODE        => &[Reader],   SMALL;
+
+    Health::Claims:       NODE        => APPROVER,    SMALL;
+    Health::Rivals:       APPROVER    => NODE,        SMALL;
 }
 
 impl MessageKind {

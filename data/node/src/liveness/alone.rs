@@ -11,13 +11,16 @@
 //! The peer may still be answering reads. So the node first *lists* it in the leases that it gives routers, until every
 //! earlier lease has run out or been [waived](super::lessees). It stays listed until it is back, and has been told of all that passed without it.
 //!
+//! Meanwhile it [claims](super::claims) the peer at the approvers, which let only one of the two go on.
 //! A node that has itself just failed is likely to be out at its peer, and so waits for approvers to miss that peer too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use countersign_types::machine::TICK_MS;
 use countersign_types::wire::health::{Fitness, LEASE_MEMORY_MS, Listing, Word};
 use countersign_types::{Millis, ProcessId};
 
+use super::claims::Claims;
 use super::lessees::Lessees;
 use crate::limits::*;
 use crate::trust::untold::Untold;
@@ -30,15 +33,23 @@ struct Pair {
     /// How many links to the peer have closed or failed to open since its last answer.
     closed_links: u8,
     word: Word,
+    /// Approvers have named it as a rival since it last answered.
+    was_rival: bool,
     /// Until when it counts as ignoring a copy's questions.
     ignores_until: Option<Millis>,
     /// Since when it has been listed because it is out or about to be.
     listed_since: Option<Millis>,
     /// How many answers this node had had by then.
     listed_after: u64,
+    /// Another node has answered since.
+    has_company: bool,
     is_out: bool,
     /// Some copy may have passed entries without it, and have yet to tell it.
     is_owed_news: bool,
+    /// Some copy has.
+    is_behind: bool,
+    /// Until then a router may hold a lease that calls it out.
+    leased_out_until: Millis,
     /// When it was last put out, or told all that.
     changed_at: Option<Millis>,
 }
@@ -47,7 +58,7 @@ impl Pair {
     fn listing(&self, now: Millis) -> Option<(Listing, Millis)> {
         let for_ms = self.changed_at.map_or(Millis::MAX, |at| now - at);
         match self.is_out {
-            true => Some((Listing::Out, for_ms)),
+            true => Some((if self.is_behind { Listing::Behind } else { Listing::Out }, for_ms)),
             false if self.listed_since.is_some() || self.is_owed_news => Some((Listing::Unsettled, 0)),
             false => (for_ms < LEASE_MEMORY_MS).then_some((Listing::Told, for_ms)),
         }
@@ -73,6 +84,8 @@ pub struct Outlook<'a> {
     /// How much sooner a peer is silent if approvers miss it too.
     pub haste_ms: Millis,
     pub approvers_miss: &'a dyn Fn(ProcessId) -> bool,
+    pub approvers_hear: &'a dyn Fn(ProcessId) -> bool,
+    pub site: &'a dyn Fn(ProcessId) -> Option<&'a str>,
 }
 
 #[derive(Default)]
@@ -84,16 +97,21 @@ pub struct Alone {
     failed_at: Millis,
     /// The peers that have answered since then.
     met: BTreeSet<ProcessId>,
+    /// The peers of the copies that it started with, until each answers. `None` before the first tick.
+    pub unmet: Option<BTreeSet<ProcessId>>,
     /// How often any node or approver has answered.
     answers: u64,
     /// The last few peers to have done so.
     answerers: VecDeque<ProcessId>,
+    /// When the last one did.
+    company_at: Millis,
     ticked_at: Option<Millis>,
     /// Until then it has only just woken from a pause.
     paused_until: Millis,
     /// The peers that have been put out or let back, until the caller has told them and their ranges.
     pub changed: BTreeSet<ProcessId>,
     pub lessees: Lessees,
+    pub claims: Claims,
 }
 
 impl Alone {
@@ -123,7 +141,8 @@ impl Alone {
     /// others are with them, whose answers show that it is not this node that is cut off.
     pub fn to_ping(&self) -> Vec<ProcessId> {
         let leaving = self.pairs.iter().filter(|(_, it)| it.listed_since.is_some() && !it.is_out);
-        let others = self.answerers.iter().filter(|_| self.unheard_since().is_some());
+        let is_unsure = self.unheard_since().is_some() || leaving.clone().any(|(_, it)| !it.has_company);
+        let others = self.answerers.iter().filter(|_| is_unsure);
         leaving.map(|(node, _)| node).chain(others).copied().collect()
     }
 
@@ -140,7 +159,8 @@ impl Alone {
     pub fn follow(&mut self, untold: &Untold, now: Millis) {
         untold.nodes().for_each(|node| self.pairs.entry(node).or_default().is_owed_news = true);
         for (&node, pair) in &mut self.pairs {
-            if pair.is_owed_news && !pair.is_out && !untold.includes(node) {
+            pair.is_behind = untold.includes(node);
+            if pair.is_owed_news && !pair.is_out && !pair.is_behind {
                 (pair.is_owed_news, pair.changed_at) = (false, Some(now));
             }
         }
@@ -168,12 +188,15 @@ impl Alone {
 
     pub fn note_answer(&mut self, node: ProcessId, word: Word, now: Millis) {
         self.answers += 1;
+        self.pairs.values_mut().for_each(|pair| pair.has_company = true);
+        self.company_at = now;
         self.met.insert(node);
+        self.unmet.iter_mut().for_each(|unmet| _ = unmet.remove(&node));
         self.answerers.retain(|&other| other != node);
         self.answerers.push_front(node);
         self.answerers.truncate(CONTROL_PINGS);
         let pair = self.pairs.entry(node).or_default();
-        (pair.word, pair.closed_links) = (word, 0);
+        (pair.word, pair.closed_links, pair.was_rival) = (word, 0, false);
         pair.missed = (word.fitness == Fitness::Unfit).then(|| pair.missed.unwrap_or((now, 0)));
         if word.fitness == Fitness::Fit && pair.ignores_until.is_none() {
             self.let_back(node);
@@ -185,12 +208,16 @@ impl Alone {
         self.pairs.retain(|&node, _| !is_retired(node));
     }
 
-    pub fn tick(&mut self, Outlook { me, now, own, patience_ms, haste_ms, approvers_miss }: Outlook) {
+    pub fn tick(
+        &mut self,
+        Outlook { me, now, own, patience_ms, haste_ms, approvers_miss, approvers_hear, site }: Outlook,
+    ) {
         let gap_ms = self.ticked_at.replace(now).map_or(Millis::MAX, |at| now - at);
         self.paused_until = if gap_ms > OWN_PAUSE_MS { now + OWN_PAUSE_MS } else { self.paused_until };
         let has_paused = now < self.paused_until;
         let is_cut_off = self.unheard_since().is_some_and(|at| now - at > patience_ms / 2);
-        if gap_ms > OWN_PAUSE_MS || is_cut_off || own != Fitness::Fit {
+        let is_deaf = self.claims.go_unanswered(patience_ms, now) && self.misses_many(LISTED_MS, now);
+        if gap_ms > OWN_PAUSE_MS || is_cut_off || is_deaf || own != Fitness::Fit {
             self.failed_at = now;
             self.met.clear();
         }
@@ -198,24 +225,56 @@ impl Alone {
         // Time in which this node could hear no one is no evidence against a peer.
         let ran_ms = if is_cut_off { 0 } else { gap_ms.min(OWN_PAUSE_MS) };
         self.lessees.forget_ended(now);
-        let (mut back, mut gone) = (Vec::new(), Vec::new());
+        let (mut back, mut due, mut claimed) = (Vec::new(), Vec::new(), BTreeSet::new());
         self.pairs.retain(|_, pair| !pair.is_usual(now));
         for (&node, pair) in &mut self.pairs {
             let patience_ms = patience_ms - if haste_ms > 0 && approvers_miss(node) { haste_ms } else { 0 };
             pair.missed = pair.missed.map(|(since, ms)| (since, ms + ran_ms));
             let (missed_ms, waited_ms) = pair.missed.map_or((0, 0), |(since, ms)| (now - since, ms));
-            let may_be_out_there = pair.word.has_left_you_out
-                || (now - self.failed_at < OWN_FAILURE_MS && !self.met.contains(&node));
+            let (rivalled, outranked) = self.claims.rivalry([me, node], site);
+            pair.was_rival |= rivalled >= ENOUGH_APPROVERS;
+            // Its claim has ended, so it has let this node back or approvers have lost it.
+            let has_let_go = pair.was_rival && rivalled == 0 && self.claims.hears_approvers();
+            let may_be_out_there = !has_let_go
+                && (pair.word.has_left_you_out
+                    || (now - self.failed_at < OWN_FAILURE_MS && !self.met.contains(&node)));
             // A liar may have made each of the two ignore the other. Only one of them goes on then.
             pair.ignores_until.take_if(|until| now >= *until);
             let ignores =
                 pair.ignores_until.is_some() && (pair.is_out || me < node || !pair.word.is_leaving_you);
+            // Its copies have forgotten what they noted for the peer before this start, and only that peer can remind them.
+            let may_have_forgotten =
+                self.unmet.as_ref().is_some_and(|it| it.contains(&node)) && approvers_hear(node);
             // Of two nodes that are both slow, each waits for the other.
-            let sits_out = (pair.word.fitness == Fitness::Slow || ignores) && !may_be_out_there;
+            let sits_out =
+                (pair.word.fitness == Fitness::Slow || ignores) && !may_be_out_there && !may_have_forgotten;
             // A node that keeps pausing has few moments in which to act, so it lists a peer ahead of need.
             let is_late = pair.closed_links > 0
                 || missed_ms + LISTED_MS >= patience_ms
                 || (missed_ms > 0 && has_paused);
+            let is_outranked = outranked >= ENOUGH_APPROVERS;
+            pair.leased_out_until =
+                if pair.is_out { now + TICK_MS + LISTED_MS } else { pair.leased_out_until };
+            if pair.is_owed_news || now < pair.leased_out_until {
+                claimed.insert(node);
+            }
+            // It has backed nothing without the peer, so nothing is lost if that goes on in its place.
+            if pair.is_out && is_outranked && !pair.is_behind {
+                back.push(node);
+                continue;
+            }
+            let is_confirmed = approvers_miss(node)
+                || (!may_have_forgotten && (!may_be_out_there || waited_ms >= longest_wait_ms));
+            // The peer has noticed a cut first, which must not decide who goes on.
+            if rivalled > 0
+                && outranked == 0
+                && is_confirmed
+                && missed_ms > TICK_MS
+                && now - self.company_at < missed_ms
+                && own == Fitness::Fit
+            {
+                claimed.insert(node);
+            }
             // It cannot record a peer's start, so that peer seems unfit through no fault of its own.
             if own == Fitness::Unfit && !pair.is_out {
                 (pair.listed_since, pair.missed) = (None, pair.missed.map(|_| (now, 0)));
@@ -226,20 +285,44 @@ impl Alone {
                 continue;
             }
             let listed_since = *pair.listed_since.get_or_insert_with(|| {
-                pair.listed_after = self.answers;
+                (pair.listed_after, pair.has_company) = (self.answers, false);
                 now
             });
             let is_silent = missed_ms >= patience_ms || (pair.closed_links > 1 && pair.missed.is_some());
-            let is_confirmed = !may_be_out_there || approvers_miss(node) || waited_ms >= longest_wait_ms;
-            let may_go_on = self.answers > pair.listed_after;
-            let has_leases = now - listed_since < LISTED_MS && !self.lessees.have_waived(node, now);
-            if !pair.is_out && (sits_out || (is_silent && is_confirmed)) && may_go_on && !has_leases {
-                (pair.is_out, pair.is_owed_news, pair.changed_at) = (true, true, Some(now));
-                gone.push(node);
+            // If only approvers answer, it is this node that the others must go on without.
+            let may_go_on = pair.has_company || (self.answers > pair.listed_after && approvers_miss(node));
+            if pair.is_out || !may_go_on || !(sits_out || is_confirmed) || is_outranked {
+                continue;
+            }
+            claimed.insert(node);
+            let is_waived = self.lessees.have_waived(node, now);
+            if (sits_out || is_silent) && (is_waived || now - listed_since >= LISTED_MS) {
+                // A process that refuses this node and has hung up on every router has ended, so approvers need not be waited for.
+                due.push((node, is_waived && pair.closed_links > 1 && rivalled == 0));
             }
         }
+        // It has failed, though approvers hear it, and must not hold up its ranges.
+        if now - self.company_at >= APPROVER_SILENT_MS && self.misses_many(APPROVER_SILENT_MS, now) {
+            back.extend(
+                claimed.extract_if(.., |&node| approvers_hear(node)).filter(|&node| self.is_out(node)),
+            );
+        }
         back.into_iter().for_each(|node| self.let_back(node));
-        gone.into_iter().for_each(|node| self.publish(node, true));
+        self.claims.set(&claimed, now);
+        for (node, has_ended) in due {
+            if has_ended || self.claims.is_granted(node, patience_ms, now) {
+                let pair = self.pairs.entry(node).or_default();
+                (pair.is_out, pair.is_owed_news, pair.changed_at) = (true, true, Some(now));
+                pair.leased_out_until = now + TICK_MS + LISTED_MS;
+                self.publish(node, true);
+            }
+        }
+    }
+
+    /// Whether more peers have been silent for this long than one liar and one cut link would explain.
+    fn misses_many(&self, span_ms: Millis, now: Millis) -> bool {
+        self.pairs.values().filter(|it| it.missed.is_some_and(|(since, _)| now - since >= span_ms)).count()
+            > 2
     }
 
     fn let_back(&mut self, node: ProcessId) {
@@ -275,7 +358,16 @@ mod tests {
                     }
                     (now >= from_ms).then(|| nodes[at].note_unanswered(peer, now));
                     let (own, patience_ms, approvers_miss) = (Fitness::Fit, SILENT_AFTER_MS, &|_| false);
-                    nodes[at].tick(Outlook { me, now, own, patience_ms, haste_ms: 0, approvers_miss });
+                    nodes[at].tick(Outlook {
+                        me,
+                        now,
+                        own,
+                        patience_ms,
+                        haste_ms: 0,
+                        approvers_miss,
+                        approvers_hear: &|_| false,
+                        site: &|_| None,
+                    });
                     let outs = [nodes[0].is_out(ProcessId(1)), nodes[1].is_out(ProcessId(0))];
                     assert!(outs != [true; 2] && (now < 2_000 || outs != [false; 2]), "{lead_ms} at {now}");
                 }

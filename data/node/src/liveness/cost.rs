@@ -35,8 +35,11 @@ pub struct Cost {
     /// The part that a promise to a peer waits for too: the event loop and the network. It leaves out the disk and routers'
     /// complaints, which a lying node can bring about.
     for_promises: Wait,
-    /// If that is too long, the node asks its peers not to wait for it.
+    is_slow: bool,
+    /// If that is too long, the node asks its peers not to wait for it. Its ranges then cannot do without another voter, so
+    /// it stops that at `well_at`, however much is left to fade.
     pub sits_out: bool,
+    well_at: Millis,
     /// Until then a peer's messages may be what holds the loop up, so no wait counts toward sitting out.
     excused_until: Millis,
     /// The event loop's part, over the last few ticks.
@@ -87,6 +90,9 @@ impl Cost {
         self.whole.mean_ms = (self.whole.mean_ms + added_ms + each_tick(unreached_ms as f64)) * fade(gap_ms);
         let counted_ms = if now < self.excused_until { 0.0 } else { added_ms };
         self.for_promises.mean_ms = (self.for_promises.mean_ms + counted_ms) * fade(gap_ms);
+        if late_ms > TICK_MS || self.late_ms + network_ms as f64 >= SLOW_COST_MS as f64 / 2.0 {
+            self.well_at = now + OWN_FAILURE_MS;
+        }
         // A loop that is merely busy may miss one tick.
         self.paused_ms = (self.paused_ms + late_ms.saturating_sub(TICK_MS) as f64) * fade(gap_ms);
     }
@@ -126,7 +132,8 @@ impl Cost {
     }
 
     pub fn judge_promises(&mut self, usual_ms: Millis) {
-        self.sits_out = self.for_promises.is_too_long(self.sits_out, usual_ms);
+        self.is_slow = self.for_promises.is_too_long(self.is_slow, usual_ms);
+        self.sits_out = self.is_slow && self.ticked_at < Some(self.well_at);
     }
 
     /// For peers to compare theirs with. Where all disks or links are slow, a node that has been busy must not stand

@@ -150,11 +150,23 @@ impl Heartbeats {
                 if is_own(nonce, env) {
                     self.note_suspects(from.id, suspects, env);
                     env.peers.alone.note_approver();
+                    env.peers.alone.claims.note_approver(from.id, now);
                     self.touch.note_answer(from.id, env);
                 } else if let Some(mark) = &your_mark {
                     check_mark(from.id, mark, env);
                 }
                 Some(Heard { head: Some(head), remembered: is_own(nonce, env).then_some(your_mark) })
+            }
+            (Role::Approver, HealthMessage::Rivals { read, mut rivals }) => {
+                rivals.retain(|&node, _| node != env.me && env.role(node) == Some(Role::Node));
+                let read = read.filter(|(start, _)| *start == env.starts.saved.history.first_id());
+                env.peers.alone.claims.note_rivals(
+                    from.id,
+                    read.map_or(0, |(_, serial)| serial),
+                    rivals,
+                    now,
+                );
+                Some(Heard::default())
             }
             (Role::Router, HealthMessage::Unreached { node, .. }) => {
                 if env.role(node) == Some(Role::Node) && node != env.me && env.hears(node) {
@@ -244,7 +256,24 @@ impl Heartbeats {
         let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
         let able = if env.is_healthy() { own } else { Fitness::Unfit };
         let haste_ms = env.peers.haste_ms();
-        env.peers.alone.tick(Outlook { me: env.me, now, own: able, patience_ms, haste_ms, approvers_miss });
+        let site = &|node| env.chain.charter().site(node);
+        env.peers.alone.follow(&env.local.untold, now);
+        env.peers.alone.tick(Outlook {
+            me: env.me,
+            now,
+            own: able,
+            patience_ms,
+            haste_ms,
+            approvers_miss,
+            approvers_hear: &|node| self.approvers_hear(node),
+            site,
+        });
+        let gap_ms = if env.peers.thinning() > 1 { PROBE_MS } else { 0 };
+        if let Some((approvers, claims)) =
+            env.peers.alone.claims.poll(env.starts.saved.history.first_id(), gap_ms, now)
+        {
+            approvers.into_iter().for_each(|to| out.send(to, HealthMessage::Claims(claims.clone())));
+        }
         env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
         let mut concerned = std::mem::take(&mut env.peers.alone.changed);
         for &node in &concerned {

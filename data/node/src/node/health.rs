@@ -5,8 +5,10 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Peer, Role};
 
 use super::Node;
+use crate::env::Env;
 use crate::executor::Executor;
 use crate::liveness::heartbeats::Heard;
+use crate::replicas::Replicas;
 use crate::restart;
 use crate::storage::record::Record;
 
@@ -47,6 +49,11 @@ impl Node {
             env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);
         }
         self.age.tick(&mut services.wal, env);
+        env.peers.alone.unmet.get_or_insert_with(|| {
+            let used = replicas.all().map(|it| &it.state).filter(|copy| copy.raft.log().last().index > 0);
+            used.flat_map(|copy| copy.latest().members().map(|seat| seat.node)).collect()
+        });
+        review_rivals(replicas, env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
         env.peers.alone.follow(&env.local.untold, now);
         if let Some(stats) = stats {
@@ -60,4 +67,21 @@ impl Node {
         env.local.disk_has_passed = self.age.has_passed();
         env.local.presence.follow(&env.chain, env.clock);
     }
+}
+
+/// Asks after the peers that claim this node, and finds those that it would gain nothing by leaving out.
+fn review_rivals(replicas: &Replicas, env: &mut Env) {
+    let mut needless = env.peers.alone.claims.rivals();
+    needless.iter().for_each(|&rival| env.peers.probe(rival));
+    for shape in replicas.all().map(|it| it.state.latest()) {
+        if needless.is_empty() {
+            break;
+        }
+        for peer in shape.voters.iter().map(|seat| seat.node) {
+            if needless.contains(&peer) && shape.is_quorum(|node| node != peer && env.hears(node)) {
+                needless.remove(&peer);
+            }
+        }
+    }
+    env.peers.alone.claims.needless = needless;
 }

@@ -139,10 +139,27 @@ fn fork_across_a_cut() -> (Cluster, ProcessId) {
     (cluster, leader)
 }
 
-/// Each takes the other for failed, and no protocol of three copies can tell that from a failure.
+/// The same, but approvers hear all three throughout. The liar just stops talking to the leader.
+#[test]
+fn a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other() {
+    for place in [1, 2] {
+        let mut cluster = Cluster::new(3, 1);
+        let [leader, liar, third] = [0, place, 3 - place].map(|at| cluster.voters()[at]);
+        cluster.lose(move |sent| sent.touches(leader) && sent.touches(third));
+        acknowledge_and_deny(&mut cluster, liar, |cluster| {
+            cluster.lose(move |sent| sent.touches(leader) && (sent.touches(third) || sent.touches(liar)))
+        });
+        cluster.run(30_000);
+        assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+        cluster.submit(0, Op::Set { key: bytes("a"), value: bytes("forked") });
+        assert!(cluster.await_result(0).is_err());
+    }
+}
+
+/// Once approvers have lost the leader too, no one can tell that from its failure.
 #[test]
 #[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other() {
+fn known_issue_a_liar_loses_no_write_if_a_peer_that_went_on_alone_is_then_cut_off_from_all() {
     let (mut cluster, _) = fork_across_a_cut();
     assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }

@@ -4,6 +4,7 @@
 mod alarms;
 mod alone;
 mod altered;
+mod claims;
 mod cluster;
 mod congestion;
 mod cuts;

@@ -124,6 +124,31 @@ fn a_liar_cannot_use_up_the_terms_of_a_range_that_is_yet_to_be_split_off() {
     cluster.write("z");
 }
 
+/// The third copy has only noted the write, and then restarts. The second stays out of its reach.
+fn read_after_a_restart(do_approvers_hear_it: bool) -> Result<Reply, Failure> {
+    let mut cluster = Cluster::new(3, 1);
+    let voters @ [liar, second, third] = cluster.voters();
+    cluster.lose(move |sent| sent.to == third && has_entries(sent));
+    deny_a_write(&mut cluster, liar, |cluster| {
+        let is_between_nodes = move |it: &Sent| voters.contains(&it.from.id) && voters.contains(&it.to);
+        cluster.lose(move |it| it.touches(second) && (is_between_nodes(it) || !do_approvers_hear_it));
+        cluster.restart(third);
+    });
+    cluster.run(20_000);
+    read(&mut cluster, "a")
+}
+
+#[test]
+fn a_restart_loses_no_noted_write_while_approvers_hear_its_holder() {
+    assert_ne!(read_after_a_restart(true), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_restart_loses_no_noted_write_that_a_liar_denies_while_its_holder_is_down() {
+    assert_ne!(read_after_a_restart(false), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
 /// The third copy has only noted the write. No honest disk has it any more, but the third copy knows of it.
 pub fn lose_a_disk_beside_a_liar(is_emptied: bool) -> Cluster {
     let mut cluster = Cluster::new(3, 1);

@@ -5,7 +5,7 @@ use countersign_types::wire::health::{LEASE_MS, Listing};
 use countersign_types::{Millis, ProcessId};
 
 use crate::opinions::{BASIS, assert_goes_through_the_log, claim, opine, read, reply};
-use crate::rig::{NODES, Rig};
+use crate::rig::{NODES, OK, Rig, done};
 
 const LONG_AGO_MS: Millis = 60_000;
 
@@ -87,6 +87,17 @@ fn a_read_needs_no_lease_from_a_voter_that_both_answerers_have_left_out() {
         agree(&mut rig);
         assert_eq!(is_answered(&mut rig), is_enough);
     }
+}
+
+#[test]
+fn no_read_is_answered_without_a_voter_that_has_backed_writes_without_those_who_left_it_out() {
+    let (mut rig, [leader, second, third]) = rig();
+    _ = [leader, second].map(|node| rig.listed.insert(node, vec![(third, Listing::Out, LONG_AGO_MS)]));
+    rig.listed.insert(third, vec![(second, Listing::Behind, LONG_AGO_MS)]);
+    let number = agree(&mut rig);
+    assert!(!is_answered(&mut rig));
+    rig.respond(leader, number, done(OK));
+    assert!(rig.results().is_empty(), "it took their word through the log");
 }
 
 #[test]

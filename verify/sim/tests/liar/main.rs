@@ -1,6 +1,7 @@
 //! Explores all that a leader which lies can do to two sound followers and a router, within small bounds, and shows
 //! that each guard against it is needed. The liar has no state: at any moment it may say whatever it is able to.
 
+mod claims;
 mod forks;
 mod image;
 mod one_history;

@@ -1,0 +1,119 @@
+//! Of two nodes that cannot hear each other at most one goes on alone, and honest ranges serve all the same.
+
+use countersign_types::machine::TICK_MS;
+use countersign_types::wire::health::{HealthMessage, Need};
+use countersign_types::{Message, Millis, ProcessId, Role};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use crate::cluster::{Cluster, Sent};
+
+/// Every start is long past.
+fn steady(nodes: usize, ranges: usize) -> Cluster {
+    let mut cluster = Cluster::new(nodes, ranges);
+    cluster.run(5_000);
+    cluster.write("k");
+    cluster
+}
+
+#[track_caller]
+fn assert_serves_within(cluster: &mut Cluster, most_ms: Millis) {
+    let began_ms = cluster.now_ms();
+    cluster.write("k");
+    cluster.assert_holds("k");
+    assert!(cluster.now_ms() - began_ms <= most_ms, "it took {} ms", cluster.now_ms() - began_ms);
+}
+
+pub fn is_claim(sent: &Sent) -> bool {
+    matches!(sent.message, Message::Health(HealthMessage::Claims(_) | HealthMessage::Rivals { .. }))
+}
+
+#[test]
+fn no_two_nodes_are_ever_without_each_other_whichever_links_between_nodes_are_cut() {
+    for seed in 0..12 {
+        let (mut cluster, mut random) = (steady(4, 4), Random::seed_from_u64(seed));
+        let (nodes, mut approvers) = (cluster.with_role(Role::Node), cluster.with_role(Role::Approver));
+        let pairs = Vec::from_iter(nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| (from, to))));
+        let mut has_gone_alone = false;
+        for _ in 0..12 {
+            let cut = Vec::from_iter(pairs.iter().copied().filter(|_| random.random_bool(0.25)));
+            approvers.shuffle(&mut random);
+            let deaf = approvers[..random.random_range(0..2)].to_vec();
+            cluster.lose(move |it| {
+                cut.contains(&(it.from.id, it.to)) || (is_claim(it) && deaf.contains(&it.to))
+            });
+            for _ in 0..random.random_range(100..7_000) / TICK_MS {
+                cluster.run(TICK_MS);
+                let is_without = |node, peer| cluster.node(node).unwrap().is_without(peer);
+                has_gone_alone |= pairs.iter().any(|&(a, b)| is_without(a, b));
+                assert!(!pairs.iter().any(|&(a, b)| is_without(a, b) && is_without(b, a)), "seed {seed}");
+            }
+        }
+        assert!(has_gone_alone, "seed {seed}");
+        cluster.heal();
+        assert_serves_within(&mut cluster, 3_000);
+    }
+}
+
+#[test]
+fn a_range_serves_while_any_one_link_is_cut_and_when_either_end_then_dies() {
+    for (third, dies) in (0..3).flat_map(|third| [(third, 1), (third, 2)]) {
+        let mut cluster = steady(3, 1);
+        let ends = [dies, 3 - dies].map(|at| cluster.voters()[(third + at) % 3]);
+        cluster.lose(move |sent| ends.iter().all(|&end| sent.touches(end)));
+        assert_serves_within(&mut cluster, 2_000);
+        for _ in 0..10 {
+            cluster.run(1_000);
+            assert_serves_within(&mut cluster, 200);
+        }
+        cluster.crash(ends[0]);
+        assert_serves_within(&mut cluster, 3_000);
+    }
+}
+
+#[test]
+fn a_range_goes_on_without_a_node_that_hears_only_approvers_and_strangers() {
+    for place in 0..3 {
+        let mut cluster = steady(4, 1);
+        let voters = cluster.voters();
+        cluster.lose(move |it| {
+            it.touches(voters[place]) && [it.from.id, it.to].iter().all(|id| voters.contains(id))
+        });
+        assert_serves_within(&mut cluster, 1_500);
+    }
+}
+
+#[test]
+fn a_range_goes_on_without_a_node_that_is_lost_with_any_number_of_approvers() {
+    for lost in 1..=4 {
+        let mut cluster = steady(3, 1);
+        let gone = [&cluster.with_role(Role::Approver)[..lost], &cluster.voters()[..1]].concat();
+        cluster.lose(move |sent| gone.iter().any(|&id| sent.touches(id)));
+        assert_serves_within(&mut cluster, 1_000);
+    }
+}
+
+#[test]
+fn one_approver_that_makes_up_a_rival_holds_up_no_failover() {
+    let mut cluster = steady(3, 1);
+    let ([dead, others @ ..], liar) = (cluster.voters(), cluster.with_role(Role::Approver)[0]);
+    cluster.crash(dead);
+    cluster.lose(move |sent| sent.touches(liar) && is_claim(sent));
+    let lie = |to: ProcessId| {
+        let message = HealthMessage::Rivals { read: None, rivals: [(dead, Need::Some)].into() }.into();
+        Sent { from: liar.into(), to, message }
+    };
+    cluster.deliver_again(&others.map(lie));
+    assert_serves_within(&mut cluster, 1_000);
+}
+
+#[test]
+fn stalls_that_are_long_over_do_not_stretch_a_failover() {
+    let mut cluster = steady(3, 1);
+    let voters @ [_, stalling, cut_off] = cluster.voters();
+    (0..16).for_each(|_| cluster.stall(&[stalling], 350, |_| {}));
+    cluster.run(7_000);
+    cluster.lose(move |it| it.touches(cut_off) && [it.from.id, it.to].iter().all(|id| voters.contains(id)));
+    assert_serves_within(&mut cluster, 2_000);
+}
