@@ -116,17 +116,21 @@ fn a_node_that_was_cut_off_from_all_waits_for_its_peer_though_its_leader_reaches
 }
 
 #[test]
-fn a_node_that_has_failed_itself_waits_for_approvers_to_miss_its_peer_or_for_five_seconds() {
-    for (is_peer_down, expected_ms) in [(true, 1_000..2_000), (false, 4_000..5_600)] {
+fn a_node_that_has_failed_itself_waits_for_as_long_as_approvers_hear_the_peer_that_left_it_out() {
+    for is_peer_down in [true, false] {
         for fail in [|it: &mut Cluster, node| it.restart(node), |it: &mut Cluster, _| it.paused.clear()] {
             let (mut cluster, [_, b, c]) = three();
             cluster.paused.insert(b);
-            time_to_leave(&mut cluster, c, b);
+            cluster.write("k");
             cluster.lose(move |sent| sent.touches(c) && (is_peer_down || sent.touches(b)));
             fail(&mut cluster, b);
             cluster.paused.clear();
-            let took_ms = time_to_leave(&mut cluster, b, c);
-            assert!(expected_ms.contains(&took_ms), "{took_ms} ms");
+            if is_peer_down {
+                let took_ms = time_to_leave(&mut cluster, b, c);
+                assert!((1_000..2_000).contains(&took_ms), "{took_ms} ms");
+            } else {
+                assert_stays_with(&mut cluster, b, c, 30_000);
+            }
         }
     }
 }

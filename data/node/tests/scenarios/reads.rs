@@ -189,7 +189,7 @@ fn a_node_lists_a_peer_in_its_leases_until_it_has_been_told_what_passed_without_
     };
     cluster.paused.insert(second);
     cluster.write("k");
-    assert_eq!(listing(&mut cluster, true), Some(Listing::Out));
+    assert_eq!(listing(&mut cluster, true), Some(Listing::Behind));
     cluster.paused.clear();
     assert_eq!(listing(&mut cluster, true), Some(Listing::Unsettled));
     assert_eq!(listing(&mut cluster, false), Some(Listing::Told));

@@ -93,11 +93,12 @@ fn log_far_ahead(
     let [from, copy] = [liar, to].map(|node| cluster.copy(node, range).unwrap().copy);
     let body = Body::Raft(RaftMessage::Append(slice));
     *notes = [Note { range, from, to: copy, term, body }].into_iter().collect();
-    // The copy applies a liar's entries only while it cannot hear the third voter.
+    // The copy applies a liar's entries only while it cannot hear the third voter, and approvers name no rival.
     let voters = cluster.copy(to, range).unwrap().shape.voters.clone();
     let third = voters.iter().map(|seat| seat.node).find(|node| ![liar, to].contains(node)).unwrap();
     cluster.lose(move |sent| {
-        sent.touches(to) && (sent.touches(third) || matches!(sent.message, Message::Replica(_)))
+        (sent.touches(to) && (sent.touches(third) || matches!(sent.message, Message::Replica(_))))
+            || (sent.from.id != to && crate::claims::is_claim(sent) && sent.to != to)
     });
     cluster.deliver_again(&[sent]);
     cluster.run_until("it applied them", |it| it.copy(to, range).unwrap().applied.index == commit);
