@@ -242,10 +242,11 @@ impl Feed {
 
     /// Called each second.
     pub fn tick(&mut self, executor: &mut Executor) {
-        let Executor { env, services, .. } = executor;
-        if !env.keeps_records() {
+        if !executor.env.keeps_records() {
             return;
         }
+        log_commits(executor);
+        let Executor { env, services, .. } = executor;
         let archived_ms = *env.local.records.get_mut().past.archived_ms.get_or_insert(env.clock.unix_ms);
         self.lag.get_or_insert((env.clock.unix_ms.saturating_sub(archived_ms), env.now()));
         let still_ms = env.now() - self.archived.get_or_insert((0, env.now())).1;
@@ -272,6 +273,14 @@ impl Feed {
         services.checkpoints.request();
         self.charter = None;
         self.follow_charter(executor);
+    }
+}
+
+/// A replay makes records only of the entries that the log calls committed, and an image may then replace the others.
+fn log_commits(executor: &mut Executor) {
+    let unlogged = executor.replicas.all().filter(|it| it.books.logged_commit < it.state.raft.commit().index);
+    for range in Vec::from_iter(unlogged.map(|it| it.state.range())) {
+        executor.call(range, |it, _| it.state.raft.write_commit());
     }
 }
 

@@ -421,6 +421,11 @@ impl<C: Change> Raft<C> {
         self.state.take_unwritten(self.flushed())
     }
 
+    /// Has the next [`Unwritten`] note the commit index, even with no new entry.
+    pub fn write_commit(&mut self) {
+        self.state.must_write = true;
+    }
+
     /// Takes the oldest committed membership entry, with its index, when the owner comes to apply it.
     pub fn pop_change(&mut self) -> Option<(Index, C)> {
         let popped = self.state.members.pop_committed();

@@ -33,9 +33,19 @@ impl Executor {
         if !actions.given_up.is_empty() {
             services.keep_given_up(range, &mut actions.given_up, env);
         }
+        // No next entry may come to note this. The feed's tick sees to a leader, which gets here with every write.
+        let commit = state.raft.commit().index;
+        if env.keeps_records()
+            && !state.raft.leads()
+            && books.logged_commit < commit
+            && commit == state.raft.log().last().index
+        {
+            state.raft.write_commit();
+        }
         // Before the promises below, which rest on it.
         if let Some(unwritten) = state.raft.take_unwritten().filter(|_| !env.local.is_replaying) {
             books.logged_at = services.wal.append_copy(range, me.copy, unwritten, state.raft.log());
+            books.logged_commit = state.raft.commit().index;
             env.local.unsynced_bytes = books.logged_at - services.wal.synced;
             actions.duties.insert(Duty::Save);
         }

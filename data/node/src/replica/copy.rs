@@ -57,6 +57,8 @@ pub struct Books {
     pub queued: Duties,
     /// The end of its latest record in the write-ahead log.
     pub logged_at: Lsn,
+    /// Its commit index at that time.
+    pub logged_commit: Index,
     /// Where that log ended when it last asked to be told of a sync, and the entry that it named.
     pub awaits_sync: (Lsn, Index),
     /// The checkpoint that it waits for.

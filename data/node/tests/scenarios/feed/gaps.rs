@@ -92,8 +92,6 @@ fn a_copy_that_took_an_image_is_no_witness_and_the_feed_waits_for_the_one_that_i
     fed.outrun_the_logs("b");
     fed.start(behind);
     fed.settle();
-    // With this entry, each copy's log notes that all earlier ones are committed.
-    fed.write("c");
     fed.crash(away);
     fed.feed_for(70_000);
     assert_eq!((&fed.records, &fed.gaps), (&vec![], &vec![]));
@@ -410,22 +408,4 @@ fn known_issue_a_copy_that_crashes_and_then_takes_an_image_keeps_the_record_of_i
     fed.feed_for(70_000);
     fed.start(away);
     assert_eq!(fed.whole(), ["k=k"]);
-}
-
-#[test]
-#[should_panic(expected = "NotKept")]
-fn known_issue_the_feed_waits_for_a_witness_that_crashed_right_after_the_last_write() {
-    let mut fed = Fed::new(3, 1);
-    let [_, behind, away] = fed.voters();
-    fed.crash(behind);
-    fed.write("a");
-    fed.outrun_the_logs("b");
-    fed.start(behind);
-    fed.settle();
-    fed.crash(away);
-    fed.feed_for(70_000);
-    assert_eq!((&fed.records, &fed.gaps), (&vec![], &vec![]));
-    assert!(fed.feeder.stall().unwrap().ends_with(&format!("no answer from n{}", away.0)));
-    fed.start(away);
-    assert_eq!(fed.whole()[0], "a=a");
 }
