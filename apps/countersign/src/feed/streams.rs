@@ -131,7 +131,8 @@ impl Streams {
         max_bytes: usize,
     ) -> Result<(), Refusal> {
         self.anchor(query).await?;
-        let known = self.newest.borrow().clone();
+        // A range that ended with what this feeder happens to know would pass for all there is.
+        let known = self.newest.borrow().clone().filter(|it| query.through <= Some(it.mark()));
         let Some(newest) = (if known.is_some() { known } else { self.look_for_newer().await? }) else {
             return Ok(());
         };

@@ -178,6 +178,19 @@ fn a_consumer_gets_each_record_once_and_in_order_however_it_reads_and_whoever_se
 }
 
 #[test]
+fn a_range_has_the_beats_that_another_feeder_has_just_added() {
+    run(async |archive| {
+        let (mut term, spare) =
+            (Term::claim(&archive).await?, Streams::new(open(archive.vault.store.clone())));
+        add(&archive, &mut term, 3, 1, &[]).await?;
+        assert_eq!(outline(&spare, "XRANGE feed: - +").await, "3-1");
+        add(&archive, &mut term, 4, 1, &sets(0..1, 0)).await?;
+        assert_eq!(outline(&spare, "XRANGE feed: (3-1 4-2").await, "4-1 4-2");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_consumer_is_stopped_at_a_gap_at_damage_and_at_what_was_pruned() {
     run(async |archive| {
         let mut term = Term::claim(&archive).await?;
