@@ -452,7 +452,7 @@ impl Standby<'_> {
             // No promotion can leave out a beat that has been begun.
             self.check_pieces(&manifest).await?;
         }
-        let mut is_divided = false;
+        let (mut is_divided, spans) = (false, self.ranges.len());
         for stretch in stretches {
             let fold = self.fold(&stretch, &mut reading).await?;
             is_divided |= fold.unfinished.parts(&Span::default()).any(|(_, it)| it.is_some());
@@ -470,8 +470,9 @@ impl Standby<'_> {
             })
             .await?;
         }
-        // The first cluster's restores divide the spans. Ranges join those that are alike, and have room for only so many.
-        if is_divided {
+        // The first cluster's restores divide the spans, and so do many additions. Ranges join those that are alike, and have
+        // room for only so many.
+        if is_divided || self.ranges.len() > spans {
             self.sweep(&manifest).await?;
             let joined = following(&self.closure.look_at(&Span::default()).await?);
             let alike = |spans: &[Staged]| {
