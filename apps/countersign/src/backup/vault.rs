@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
+use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,7 +16,7 @@ use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     StaticCredentialProvider,
 };
 use reqwest::Url;
@@ -49,6 +50,10 @@ impl Vault {
             Some((scheme, rest)) => {
                 ensure!(scheme == "s3", "{place} is neither a folder nor s3://BUCKET/PREFIX");
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                // Only parsing takes the name as it is written, as other tools do.
+                let prefix = Vec::from_iter(prefix.split('/').filter(|part| !part.is_empty())).join("/");
+                let prefix =
+                    object_store::path::Path::parse(prefix).with_context(|| format!("cannot use {place}"))?;
                 Arc::new(PrefixStore::new(s3.bucket(bucket)?, prefix))
             }
             None => {
@@ -134,7 +139,10 @@ impl Vault {
     /// The same, each with its length.
     pub async fn sizes(&self, folder: &str, most: usize) -> Result<BTreeMap<String, u64>> {
         let list = async || {
-            let objects = self.store.list(Some(&folder.into())).take(most);
+            // Web consoles mark a folder with an empty object of its name.
+            let is_content =
+                |object: &ObjectMeta| ready(object.location.as_ref() != folder || object.size > 0);
+            let objects = self.store.list(Some(&folder.into())).try_filter(is_content).take(most);
             Ok(objects.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await?)
         };
         persist(list).await.with_context(|| format!("cannot list {self}"))
