@@ -20,6 +20,10 @@ pub struct RouterReports {
     reports: BTreeMap<Peer, (Millis, RouterReport)>,
     /// When anyone with each key last reported.
     latest_ms: BTreeMap<ProcessId, Millis>,
+    /// When one that has a port for clients did.
+    served_ms: BTreeMap<ProcessId, Millis>,
+    /// Since when each has taken turns with another process.
+    contested_ms: BTreeMap<Peer, Millis>,
 }
 
 fn first<T: Clone>(items: &[T], most: usize) -> Vec<T> {
@@ -41,9 +45,15 @@ fn guests(id: ProcessId) -> std::ops::RangeInclusive<Peer> {
 }
 
 impl RouterReports {
-    /// Whether another process has served clients with this key since this one last said that it does. Embedded
-    /// clients serve none, and a router that has been restarted is not heard again.
-    pub fn has_rival(&self, now: Now, from: Peer) -> bool {
+    /// Whether this process and another go on serving clients with one key. Embedded clients serve none. A dead
+    /// process's last reports can arrive after its successor's, but then all at once.
+    pub fn has_rival(&mut self, now: Now, from: Peer) -> bool {
+        self.contested_ms.retain(|peer, _| self.reports.contains_key(peer));
+        self.follows_another(now, from)
+            && *self.contested_ms.entry(from).or_insert(now.steady_ms) < now.steady_ms
+    }
+
+    fn follows_another(&self, now: Now, from: Peer) -> bool {
         let serving =
             || self.reports.range(guests(from.id)).filter(|(_, (_, report))| report.serving.is_some());
         let own_ms = serving().find(|(peer, _)| **peer == from).map_or(Millis::MAX, |(_, (at_ms, _))| *at_ms);
@@ -54,6 +64,7 @@ impl RouterReports {
 
     pub fn note(&mut self, now: Now, from: Peer, report: &RouterReport) {
         self.latest_ms.insert(from.id, now.steady_ms);
+        self.served_ms.extend(report.serving.as_ref().map(|_| (from.id, now.steady_ms)));
         let is_outdated = |peer: &Peer, (at_ms, _): &mut (Millis, RouterReport)| {
             *peer == from || now.steady_ms - *at_ms >= REPORT_MS
         };
@@ -67,6 +78,11 @@ impl RouterReports {
 
     pub fn age_ms(&self, now: Now, router: ProcessId) -> Option<Millis> {
         self.latest_ms.get(&router).map(|at_ms| now.steady_ms - at_ms)
+    }
+
+    /// The time since the key last served clients, if it ever has. Tools that share it do not stand in for its router.
+    pub fn unserved_ms(&self, now: Now, router: ProcessId) -> Option<Millis> {
+        self.served_ms.get(&router).map(|at_ms| now.steady_ms - at_ms)
     }
 
     /// The reports under this key that still count, with their ages.
@@ -106,4 +122,19 @@ impl RouterReports {
         let ports = self.current(now, router).filter(|(_, report)| report.serving.is_some());
         ports.min_by_key(|(age_ms, _)| *age_ms)?.1.serving.clone()
     }
+}
+
+#[test]
+fn a_dead_routers_late_reports_make_no_rival() {
+    let has_rival = |reports: &[(u32, Millis)]| {
+        let mut all = RouterReports::default();
+        reports.iter().any(|&(guest, steady_ms)| {
+            let (now, from) = (Now { steady_ms, unix_ms: 0 }, Peer { id: ProcessId(0), guest });
+            let has_rival = all.has_rival(now, from);
+            all.note(now, from, &RouterReport { serving: Some(Serving::default()), ..Default::default() });
+            has_rival
+        })
+    };
+    assert!(!has_rival(&[(1, 0), (2, 900), (1, 1_000), (1, 1_001), (2, 1_400), (2, 1_900)]));
+    assert!(has_rival(&[(1, 0), (2, 400), (1, 500), (2, 900), (1, 1_000)]));
 }

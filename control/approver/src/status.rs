@@ -13,7 +13,7 @@ use countersign_types::status::{
 use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
 
 use crate::clock::LogClock;
-use crate::limits::{DEAF_MS, GIVEN_UP_MS, PACE_MS, STUCK_LOG_MS, UNREACHABLE_MS};
+use crate::limits::{DEAF_MS, GIVEN_UP_MS, HEARD_MS, PACE_MS, STUCK_LOG_MS, UNREACHABLE_MS};
 use crate::routers::RouterReports;
 use crate::symptoms;
 use crate::watch::{NodeWatch, Watch};
@@ -336,11 +336,13 @@ impl View<'_> {
     fn process_status(&self, now: Now, id: ProcessId, member: &Member) -> ProcessStatus {
         let is_self = id == self.chain.identity().id;
         let log_height = if is_self { self.chain.head().height } else { self.watch.height(id) };
+        let unserved_ms = self.routers.unserved_ms(now, id).filter(|_| member.role == Role::Router);
+        let age_ms = self.watch.age_ms(now, id).map(|ms| ms.max(unserved_ms.unwrap_or(0)));
         ProcessStatus {
             name: member.name.clone(),
             role: member.role,
-            live: self.watch.hears(now, id),
-            age_ms: self.watch.age_ms(now, id),
+            live: age_ms.is_some_and(|ms| ms < HEARD_MS),
+            age_ms,
             log_height,
             version: self.version(id),
             serving: self.routers.serving(now, id),

@@ -73,6 +73,8 @@ pub(crate) struct Link {
     pub heard_at: Millis,
     /// The host of another process that has opened a link with the same key, and when.
     pub rival: Option<(IpAddr, Millis)>,
+    /// The same, once this one has been heard again, and is asked whether it still runs.
+    pub likely_rival: Option<IpAddr>,
 }
 
 impl Link {
@@ -100,6 +102,7 @@ impl Link {
             unanswered_since: None,
             heard_at: 0,
             rival: None,
+            likely_rival: None,
         }
     }
 

@@ -8,6 +8,6 @@
 
 **Fix.** A router stands in for another only if it reaches most voters of every range, by its own reports.
 
-**Tests.** `a_router_that_misses_most_of_a_ranges_nodes_stands_in_for_no_other`, and the script `can-stop-counts-cut-off-router`.
+**Tests.** `a_router_that_misses_most_of_a_ranges_nodes_or_takes_no_client_stands_in_for_no_other`, and the script `can-stop-counts-cut-off-router`.
 
 **What is left.** A router learns that it is cut off only once a client has asked it something (`can-stop-counts-idle-cut-off-router`).

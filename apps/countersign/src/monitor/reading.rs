@@ -123,7 +123,10 @@ impl Reading {
 }
 
 fn hears_router(overview: &Overview) -> bool {
-    overview.others.iter().any(|process| process.role == Role::Router && process.live)
+    overview
+        .others
+        .iter()
+        .any(|process| process.role == Role::Router && process.live && process.serving.is_some())
 }
 
 fn hears_no_one(overview: &Overview) -> bool {

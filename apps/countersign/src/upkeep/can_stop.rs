@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
+use countersign_gateway::users;
 use countersign_rules::{Account, Copies, Map};
 use countersign_types::block::QUORUM;
 use countersign_types::status::{NodeState, NodeStatus};
-use countersign_types::{ProcessId, RangeId, Role};
+use countersign_types::wire::routers::Serving;
+use countersign_types::{Millis, ProcessId, RangeId, Role};
 use serde_json::json;
 
 use super::roll::lease;
@@ -107,7 +109,7 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
     let needs = [
         (Role::Approver, QUORUM, "fewer than three approvers would be left"),
         (Role::Coordinator, 1, "no coordinator would be left"),
-        (Role::Router, 1, "no router would be left that reaches the nodes"),
+        (Role::Router, 1, "no router would be left that reaches the nodes and takes clients"),
     ];
     let stops_a_router = stopping.iter().any(|&id| charter.role(id) == Some(Role::Router));
     for (role, needed, reason) in needs {
@@ -117,7 +119,11 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
             let is_heard = process.age_ms.is_some_and(|ms| Duration::from_millis(ms) < listened);
             let works = process.live && is_heard && (role != Role::Approver || answered(&process.name));
             let stands_in = || {
-                role != Role::Router || !stops_a_router || reaches_every_range(map, overview, &process.name)
+                let serves =
+                    process.serving.as_ref().is_some_and(|it| takes_clients(it, overview.taken_at_ms));
+                role != Role::Router
+                    || !stops_a_router
+                    || (serves && reaches_every_range(map, overview, &process.name))
             };
             process.role == role && works && staying(&process.name).is_some() && stands_in()
         });
@@ -140,6 +146,13 @@ pub fn unfetched_log(map: &Map, overview: &Overview, stopping: &[ProcessId]) -> 
     ))
 }
 
+fn takes_clients(port: &Serving, now_ms: Millis) -> bool {
+    port.users_digest != users::digest(&[])
+        && port.log_failure.is_none()
+        && port.certificate_expires_unix_ms.is_none_or(|end_ms| now_ms < end_ms)
+        && port.clients < port.max_clients
+}
+
 /// Whether it reaches most voters of each, as far as it has told the approvers.
 fn reaches_every_range(map: &Map, overview: &Overview, router: &String) -> bool {
     let cut_off = overview.nodes.iter().filter(|node| node.unreachable_from.contains(router));
@@ -152,14 +165,14 @@ fn reaches_every_range(map: &Map, overview: &Overview, router: &String) -> bool 
 }
 
 #[test]
-fn a_router_that_misses_most_of_a_ranges_nodes_stands_in_for_no_other() {
+fn a_router_that_misses_most_of_a_ranges_nodes_or_takes_no_client_stands_in_for_no_other() {
     use countersign_testbed::{Testbed, genesis, member};
     use countersign_types::status::{ProcessStatus, Status};
 
     let mut genesis = genesis(3, 3, 1);
     genesis.charter.members.extend(["r0", "r1"].map(|name| member(name.into(), Role::Router, String::new())));
     let (map, charter) = (&Testbed::from_genesis(&genesis).map, &genesis.charter);
-    let has_router = |missed: usize| {
+    let has_router = |missed: usize, serving: Option<Serving>| {
         let node = |(at, id)| NodeStatus {
             name: charter.name(id).into(),
             unreachable_from: Vec::from_iter((at < missed).then(|| "r1".into())),
@@ -172,7 +185,7 @@ fn a_router_that_misses_most_of_a_ranges_nodes_stands_in_for_no_other() {
             age_ms: Some(0),
             log_height: 0,
             version: None,
-            serving: None,
+            serving,
         };
         let nodes = charter.with_role(Role::Node).enumerate().map(node).collect();
         let merged = Status { nodes, others: vec![other], ..Status::default() };
@@ -180,7 +193,16 @@ fn a_router_that_misses_most_of_a_ranges_nodes_stands_in_for_no_other() {
         let reasons = objections(map, &overview, Duration::from_secs(1), &[charter.by_name("r0").unwrap()]);
         !reasons.iter().any(|it| it.contains("no router"))
     };
-    assert_eq!([0, 1, 2].map(has_router), [true, true, false]);
+    let sound = Serving { max_clients: 9, ..Serving::default() };
+    assert_eq!([0, 1, 2].map(|missed| has_router(missed, Some(sound.clone()))), [true, true, false]);
+    let useless = [
+        None,
+        Some(Serving { users_digest: users::digest(&[]), ..sound.clone() }),
+        Some(Serving { log_failure: Some("no space".into()), ..sound.clone() }),
+        Some(Serving { certificate_expires_unix_ms: Some(0), ..sound.clone() }),
+        Some(Serving { clients: 9, ..sound.clone() }),
+    ];
+    assert_eq!(useless.map(|port| has_router(0, port)), [false; 5]);
 }
 
 #[test]

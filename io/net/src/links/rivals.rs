@@ -1,7 +1,7 @@
 //! Notices a key that two processes use at once, and keeps the link for the one at the member's address.
 //!
 //! A process that has restarted or moved opens a new link while its old one may still look open. But only a process
-//! that runs is heard again afterwards. Each process names itself in its greeting by a number that it drew at its start.
+//! that runs answers a probe afterwards. Each process names itself in its greeting by a number that it drew at its start.
 //!
 //! A hello is taken at its word unless its sender started with another address than the charter now gives it, or two
 //! hosts have used the key. Then it is refused, and a dial finds out who is at the address. If no one is, any may come.
@@ -93,9 +93,18 @@ impl Links {
 }
 
 impl Link {
-    /// To be called when it has been heard.
+    /// To be called when it has been heard. That proves nothing, since a kernel goes on sending a dead process's last bytes.
+    pub(super) fn suspect_rival(&mut self) {
+        if let Some((other, _)) =
+            self.rival.take_if(|(_, since)| self.heard_at >= *since + SUCCEEDED_WITHIN_MS)
+        {
+            (self.likely_rival, self.wants_probe) = (Some(other), true);
+        }
+    }
+
+    /// To be called when it has answered a probe.
     pub(super) fn take_rival(&mut self) -> Option<(Peer, LinkEvent)> {
-        let (other, _) = self.rival.take_if(|(_, since)| self.heard_at >= *since + SUCCEEDED_WITHIN_MS)?;
+        let other = self.likely_rival.take_if(|_| !self.wants_probe)?;
         Some((self.peer?, LinkEvent::KeyShared([user(self)?.1, other])))
     }
 }

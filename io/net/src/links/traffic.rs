@@ -171,7 +171,10 @@ impl Links {
         match link.stage {
             Stage::Open if bytes > 0 || is_behind => {
                 link.hear(self.now);
-                link.take_rival().into_iter().for_each(|(peer, event)| deliver(peer, Input::Event(event)));
+                link.suspect_rival();
+                if link.wants_probe {
+                    self.list_to_write(slot);
+                }
             }
             Stage::Securing => self.say_hello(slot)?,
             _ => {}
@@ -200,6 +203,9 @@ impl Links {
                 (Some(Frame::Answer), _) => {
                     self.spacing.note_answer(link, self.steady_ms);
                     link.congestion.note_answer(self.now);
+                    link.take_rival()
+                        .into_iter()
+                        .for_each(|(peer, event)| deliver(peer, Input::Event(event)));
                 }
                 (Some(Frame::Congested), _) => link.congestion.note_warning(self.now),
                 _ => break,
