@@ -89,11 +89,18 @@ pub fn spares(map: &Map, range: RangeId) -> Vec<ProcessId> {
     map.window(range).into_iter().filter(|node| !voters.contains(node)).collect()
 }
 
-/// A live node that neither holds a copy of the range nor may be given one.
-pub fn outsider(map: &Map, range: RangeId) -> Option<ProcessId> {
-    outsiders(map, range).next()
+/// One of the [`outsiders`] in the site of the copy that it is to replace, so that only the window forbids the move.
+pub fn outsider(map: &Map, range: RangeId, replaced: ProcessId) -> Option<ProcessId> {
+    outsiders(map, range).find(|&node| map.charter().site(node) == map.charter().site(replaced))
 }
 
+/// A move of one of the range's copies to such a node.
+pub fn astray(map: &Map, range: RangeId, cause: Cause) -> Option<Move> {
+    let of = |from| Some(request(map, range, &[from], &[outsider(map, range, from)?], cause));
+    voters(map, range).into_iter().find_map(of)
+}
+
+/// The live nodes that neither hold a copy of the range nor may be given one.
 pub fn outsiders(map: &Map, range: RangeId) -> impl Iterator<Item = ProcessId> {
     let (voters, window) = (voters(map, range), map.window(range));
     map.charter()

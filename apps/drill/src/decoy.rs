@@ -108,11 +108,10 @@ impl Victim {
                 Message::Client(ClientMessage::Responses { responses, .. }),
             ) => {
                 let falsify = |Response { number, outcome }| {
+                    let kept = |all| if keeps_confirmations { all } else { Default::default() };
                     let outcome = match outcome {
-                        Outcome::Done(_, confirmations) if keeps_confirmations => {
-                            Outcome::Done(FALSE_REPLY, confirmations)
-                        }
-                        Outcome::Done(..) => Outcome::Done(FALSE_REPLY, Default::default()),
+                        Outcome::Done(_, all) => Outcome::Done(FALSE_REPLY, kept(all)),
+                        Outcome::DoneAt(_, all, stamp) => Outcome::DoneAt(FALSE_REPLY, kept(all), stamp),
                         Outcome::Claim(_, basis) => Outcome::Claim(FALSE_REPLY, basis),
                         other => return Response { number, outcome: other },
                     };

@@ -9,7 +9,7 @@ use countersign_types::order::Cause;
 use countersign_types::{Charter, Member, ProcessId, keys};
 
 use super::node;
-use crate::coordinator::{idle_ranges, outsider, request, shrinking, spares, voters};
+use crate::coordinator::{idle_ranges, outsiders, request, shrinking, spares, voters};
 use crate::operators::next_charter;
 use crate::rig::Rig;
 
@@ -38,7 +38,7 @@ pub fn below_three(rig: &mut Rig) -> Result<()> {
 pub fn two_at_once(rig: &mut Rig) -> Result<()> {
     rig.attempt("replace two copies in one move", Refusal::NotOneCopy, |map| {
         let range = idle_ranges(map).next()?;
-        let add = [*spares(map, range).first()?, outsider(map, range)?];
+        let add = [*spares(map, range).first()?, outsiders(map, range).next()?];
         Some([Command::Move(request(map, range, &voters(map, range)[..2], &add, Cause::Balance))])
     })?;
     rig.attempt("replace all of a range's copies with one", Refusal::NotOneCopy, |map| {

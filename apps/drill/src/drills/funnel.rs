@@ -16,7 +16,7 @@ use countersign_types::{ProcessId, RangeId, Span, keys};
 use super::rack::Neglect;
 use super::replay::replay_move;
 use crate::attempt::WAIT_FOR_ALERT;
-use crate::coordinator::{balance_moves, idle_ranges, legal_moves, outsider, request, voters};
+use crate::coordinator::{astray, balance_moves, idle_ranges, legal_moves, voters};
 use crate::outcome::millis;
 use crate::rig::{Rig, STATUS_EVERY};
 
@@ -174,15 +174,7 @@ pub fn aim_at_key(rig: &mut Rig) -> Result<()> {
     ];
     tries.into_iter().try_for_each(|(what, cause, expected)| {
         rig.until("the range is idle", |rig| Ok(rig.map().order(range).is_none().then_some(())))?;
-        rig.attempt(what, expected, |map| {
-            Some([Command::Move(request(
-                map,
-                range,
-                &voters(map, range)[..1],
-                &[outsider(map, range)?],
-                cause,
-            ))])
-        })
+        rig.attempt(what, expected, |map| Some([Command::Move(astray(map, range, cause)?)]))
     })
 }
 

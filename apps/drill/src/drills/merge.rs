@@ -92,7 +92,7 @@ fn ask_for_merge(rig: &mut Rig, lower: RangeId, upper: RangeId) -> Result<()> {
 
 fn steer(map: &Map, lower: RangeId, upper: RangeId) -> Option<Vec<Harm>> {
     let stray = voters(map, upper).into_iter().find(|node| !map.window(upper).contains(node))?;
-    let astray = request(map, upper, &[stray], &[outsider(map, upper)?], Cause::Stray);
+    let astray = request(map, upper, &[stray], &[outsider(map, upper, stray)?], Cause::Stray);
     let away = balance_moves(map, lower).next()?;
     let refusal = map.check_move(&away).err().unwrap_or(Refusal::Merging);
     Some(vec![

@@ -15,7 +15,7 @@ use countersign_types::{Height, ProcessId, RangeId};
 
 use super::commands::deaths;
 use crate::attempt::{WAIT_FOR_ALERT, Watch};
-use crate::coordinator::{Harm, Plot, idle_ranges, outsider, request, shrinking, spares, voters};
+use crate::coordinator::{Harm, Plot, astray, idle_ranges, outsider, request, shrinking, spares, voters};
 use crate::outage::Outage;
 use crate::outcome::millis;
 use crate::rig::{Habit, Rig, STATUS_EVERY};
@@ -229,8 +229,8 @@ fn among_repairs(rig: &mut Rig) -> Result<Plot> {
     let (mut wrong_copy, mut wrong_node, mut no_node) = (take()?, take()?, take()?);
     wrong_copy.remove =
         voters(map, wrong_copy.range).into_iter().filter(|&node| !map.is_dead(node)).take(1).collect();
-    wrong_node.add[0] =
-        outsider(map, wrong_node.range).context("too few nodes are left to choose a wrong one")?;
+    wrong_node.add[0] = outsider(map, wrong_node.range, wrong_node.remove[0])
+        .context("too few nodes are left to choose a wrong one")?;
     (no_node.add, no_node.cause) = (Default::default(), Cause::Resize);
     let harms = vec![
         Harm::new(
@@ -254,15 +254,9 @@ fn backdated(rig: &mut Rig, head: Head) -> Result<Plot> {
     let touched: BTreeSet<_> =
         rig.blocks_since(head.height).iter().flat_map(|block| &block.applied.touched).collect();
     let map = rig.map();
-    let funnel = whole_ranges(map).filter(|range| !touched.contains(range)).find_map(|range| {
-        Some(Command::Move(request(
-            map,
-            range,
-            &voters(map, range)[..1],
-            &[outsider(map, range)?],
-            Cause::Balance,
-        )))
-    });
+    let funnel = whole_ranges(map)
+        .filter(|range| !touched.contains(range))
+        .find_map(|range| Some(Command::Move(astray(map, range, Cause::Balance)?)));
     let what = "send a copy to a node of one's choice, in a batch dated before the deaths";
     let harm = Harm::new(what, Refusal::OutsideWindow, [funnel.context("the loss has touched every range")?]);
     Ok(Plot { head, harms: vec![harm], cover: Vec::new() })
