@@ -3,7 +3,7 @@ groups:
   - name: countersign
     rules:
       - alert: CountersignAccusation
-        expr: countersign_problem{severity="critical", culprit!="", code!="certificate-expired"}
+        expr: countersign_problem{severity="critical", culprit!="", code!~"certificate-expired|log-failing|no-users"}
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.culprit }} is accused of {{ $labels.code }}; see `countersign alerts`"
@@ -12,7 +12,7 @@ groups:
         # A problem that has fired stays open while it can be neither confirmed nor ruled out.
         expr: >-
           countersign_problem{severity="critical", culprit=""}
-          or countersign_problem{code="certificate-expired"}
+          or countersign_problem{code=~"certificate-expired|log-failing|no-users"}
           or (countersign_problem_unconfirmed{severity="critical"}
               and on (job, instance, code) ALERTS{alertname="CountersignCritical", alertstate="firing"})
         for: 10s
