@@ -5,8 +5,7 @@
 //! stays on it. A claim is a name in the abstract socket space, which all processes here see and which ends with its
 //! owner. A loop lets go when it is no longer busy, or when something else crowds its core.
 //!
-//! Containers do not see each other's claims. So a loop first tries the core that the kernel last gave it, which is
-//! seldom one that another container's loop keeps busy.
+//! Each network namespace has its own such names, so a loop in a container cannot see others' claims, and makes none.
 //!
 //! A loop chooses only among the cores that it may use, and a mask that an operator sets meanwhile stays.
 
@@ -28,6 +27,9 @@ const WAITING_PERCENT: u64 = 3;
 const CROWDED_PERCENT: u64 = 60;
 /// After leaving a crowded core, a loop claims none for this many reviews.
 const REVIEWS_WITHOUT_CLAIM: u32 = 8;
+
+/// The kernel shows this setting only in the host's own network namespace.
+const HOSTS_SETTING: &str = "/proc/sys/net/core/netdev_max_backlog";
 
 /// A router's loops. A node's is its first thread.
 const CLIENTS_THREAD: &str = "clients";
@@ -74,6 +76,9 @@ impl Loop {
 
 /// Starts a thread that watches this process's loops. A system that tells no times, or moves no threads, is left alone.
 pub fn watch() -> io::Result<()> {
+    if !fs::exists(HOSTS_SETTING).unwrap_or(false) {
+        return Ok(());
+    }
     let mut known = BTreeMap::new();
     let watch = move || loop {
         thread::sleep(REVIEW_EVERY);
