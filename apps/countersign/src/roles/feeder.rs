@@ -15,6 +15,7 @@ use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{Charter, Machine, PublicKey, Role, feed};
+use rustix::fs::Mode;
 use signal_hook::consts::SIGHUP;
 use tokio::sync::watch;
 
@@ -86,6 +87,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         crate::http::run(async { Vault::create(&args.to, &args.s3) })?,
         identities,
     )));
+    share_with_group(&args.to);
     let feeders = watch::Sender::default();
     trust_feeders(&streams, &feeders, &feeder);
     let ((tell, notes), waker) = (mpsc::channel(), network.waker());
@@ -151,6 +153,16 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     }
     readiness.set(STOPPING);
     Ok(())
+}
+
+/// Feeders with users of their own share a folder that passes its group on. All else that a feeder makes lies in its private
+/// data folder, or is given a mode of its own.
+fn share_with_group(archive: &str) {
+    if rustix::fs::stat(archive)
+        .is_ok_and(|it| Mode::from_raw_mode(it.st_mode).contains(Mode::SGID | Mode::RWXG))
+    {
+        rustix::process::umask(Mode::RWXO);
+    }
 }
 
 /// Gives the writer as many events as it has room for, and returns whether it had too little.

@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
@@ -399,7 +400,7 @@ impl Write for Author<'_> {
 }
 
 fn open(path: &Path) -> io::Result<Stream> {
-    Stream::new(File::options().append(true).create(true).open(path)?)
+    Stream::new(File::options().append(true).create(true).mode(0o600).open(path)?)
 }
 
 #[cfg(test)]

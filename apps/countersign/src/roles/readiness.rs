@@ -1,6 +1,8 @@
 //! How a process says whether it is ready: over HTTP, to systemd, and in its log.
 
 use std::net::{SocketAddr, TcpListener};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
@@ -13,7 +15,6 @@ use axum::routing::get;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::roll::Running;
 use countersign_types::{Charter, Outbox, ProcessId, Role};
-use sd_notify::NotifyState;
 
 use crate::limits::*;
 use crate::monitor::connections;
@@ -77,8 +78,8 @@ impl Readiness {
         drop(latest);
         let text = describe(verdict);
         tracing::info!("{text}");
-        let news = [Some(NotifyState::Status(&text)), verdict.is_ok().then_some(NotifyState::Ready)];
-        if let Err(error) = sd_notify::notify(&Vec::from_iter(news.into_iter().flatten())) {
+        if let Err(error) = tell_systemd(&format!("STATUS={text}\n{}", verdict.map_or("", |()| "READY=1\n")))
+        {
             tracing::warn!(%error, "cannot tell systemd");
         }
     }
@@ -97,6 +98,15 @@ impl Readiness {
             out.send(approver, HealthMessage::Running(Running { uptime_ms, is_ready }));
         }
     }
+}
+
+fn tell_systemd(news: &str) -> std::io::Result<()> {
+    let Some(socket) = std::env::var_os("NOTIFY_SOCKET") else { return Ok(()) };
+    let address = match socket.as_encoded_bytes().strip_prefix(b"@") {
+        Some(name) => unix::SocketAddr::from_abstract_name(name),
+        None => unix::SocketAddr::from_pathname(&socket),
+    };
+    UnixDatagram::unbound()?.send_to_addr(news.as_bytes(), &address?).map(drop)
 }
 
 fn describe(verdict: Verdict) -> String {
