@@ -145,7 +145,7 @@
 - [A snapshot's id proves its moment](decisions/an-id-that-proves-its-moment.md). The id is a hash over every range's last change and a secret, so no leader can open it early or late.
 - [Backups of one moment](decisions/backups-of-one-moment.md). A plan with receipts, and fingerprints to find what changed.
 - [A backup in which balances agree with their records](decisions/backups.md). Each range is read with a catch-up from its log. **Later reversed.** A backup now reads a snapshot of the cluster.
-- [Only one of two goes on alone](decisions/claims.md). Built, but not yet part of the product: a node claims a peer at the approvers before it leaves that peer out, so that one liar and one cut link lose nothing.
+- [Only one of two goes on alone](decisions/claims.md). A node claims a peer at the approvers before it leaves that peer out, so that one liar and one cut link lose nothing.
 - [Proving a stopped disk current](decisions/clean-stops.md). Witnesses remember starts, and vouch for a stopped disk. **Later reversed in part.** They keep that on disk.
 - [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
@@ -301,6 +301,7 @@
 - [A purge with a long bound stopped a restore under a prefix](bugs/backups/long-purge-stops-restore.md)
 - [A lost range with binary bounds could not be restored](bugs/backups/lost-binary-range-unrestorable.md)
 - [A range that lost every copy could never be restored](bugs/backups/lost-range-ends-backups.md)
+- [Many additions stopped a standby's follower](bugs/backups/many-additions-wedge-standby.md)
 - [A merge during a backup let the upper range's ids expire](bugs/backups/merge-during-backup-drops-ids.md)
 - [A merge could leave a restore that no one could give up](bugs/backups/merge-overfills-closed-keys.md)
 - [A standby applied a beat twice after feeders went on from a mirror](bugs/backups/mirror-makes-standby-add-twice.md)
@@ -318,6 +319,7 @@
 - [A restore over a slow link never ends](bugs/backups/restore-slow-link.md)
 - [`--resume --encrypt-to` passed for a finished backup that was not encrypted](bugs/backups/resume-ignores-encryption.md)
 - [A resumed restore kept rows from a damaged download](bugs/backups/resumed-restore-keeps-damaged-rows.md)
+- [An S3 prefix meant something else than to other tools](bugs/backups/s3-prefix-misread.md)
 - [One upload that S3 had timed out stopped a backup](bugs/backups/s3-request-timeout-stops-backup.md)
 - [A slow backup lacked the ids of its moment](bugs/backups/slow-backup-lacks-ids.md)
 - [Listings of a snapshot that never answered](bugs/backups/snapshot-listing-scans-old-values.md)
@@ -335,6 +337,7 @@
 
 ## Bugs: checks
 
+- [Drills failed on sound clusters with sites or a feeder](bugs/checks/drills-fail-on-sound-clusters.md)
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
 - [A heartbeat could spoil the staging of a dropped write](bugs/checks/heartbeat-reveals-staged-old-disk.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
@@ -568,6 +571,7 @@
 - [A busy beat of small writes lost records with no gap](bugs/feed/busy-beat-loses-records.md)
 - [Consumers grew a feeder by gigabytes, or never passed a long beat](bugs/feed/consumers-outgrow-feeder.md)
 - [Consumers skipped records unawares, in three ways](bugs/feed/consumers-skip-records.md)
+- [Feeders with users of their own could not share a folder](bugs/feed/feeders-cannot-share-folder.md)
 - [`status` and `health` knew nothing of feeders](bugs/feed/feeders-not-watched.md)
 - [Feeders and spares that never went on](bugs/feed/feeders-that-never-go-on.md)
 - [A copy that crashes and then takes an image lacks its last entry's record](bugs/feed/image-drops-last-record.md)
@@ -580,12 +584,14 @@
 - [Retired nodes erased records that were not archived](bugs/feed/retirement-erases-records.md)
 - [A settlement undid half of a payment in the feed](bugs/feed/ruling-undoes-payment.md)
 - [A second archive took records from the real one](bugs/feed/second-archive-takes-records.md)
+- [An `XRANGE` on a spare feeder lacked its last beat](bugs/feed/spare-cuts-xrange-short.md)
 
 ## Bugs: links
 
 - [Running processes did not outlast an outage of DNS](bugs/links/dns-outage-stops-running-router.md)
 - [A crowd of silent connections kept operators out](bugs/links/idle-crowd-keeps-members-out.md)
 - [A chain that no client could use replaced a good one](bugs/links/joined-chain-loses-intermediate.md)
+- [A restart during a cut raised `key-shared`](bugs/links/late-bytes-raise-key-shared.md)
 - [A burst of TLS clients let almost none log in](bugs/links/login-storm-livelock.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](bugs/links/pss-chain-refused.md)
 - [A renewal for another host, or with RSA-PSS over SHA-1, replaced a good certificate](bugs/links/renewal-for-other-hosts.md)
@@ -595,6 +601,7 @@
 
 ## Bugs: operators
 
+- [A process never said that it was ready on an abstract socket](bugs/operators/abstract-notify-socket.md)
 - [A reporter's wrong date hid its alert](bugs/operators/alert-dated-by-reporter.md)
 - [An alert that had been shown was gone after a restart](bugs/operators/alert-lost-in-restart.md)
 - [New approvers knew nothing of earlier alerts](bugs/operators/alerts-lost-with-disks.md)
@@ -609,6 +616,7 @@
 - [The console drew a key's spaces as one](bugs/operators/console-key-spaces.md)
 - [The console made a file that was named after a password](bugs/operators/console-makes-password-a-file.md)
 - [The console said more of a repair than it knew](bugs/operators/console-says-too-much.md)
+- [Nodes in containers pinned themselves to one core](bugs/operators/containers-share-one-core.md)
 - [`dev` never said that a resumed standby was ready](bugs/operators/dev-never-ready-for-a-standby.md)
 - [`draft` gave up on approvers that were starting](bugs/operators/draft-beats-starting-approver.md)
 - [An approver that caught up accused a new key of the old key's offence](bugs/operators/ended-alert-comes-back.md)
@@ -617,6 +625,7 @@
 - [A settlement whose `submit` failed can take effect after its withdrawal](bugs/operators/failed-settlement-outlives-withdrawal.md)
 - [`charter --fetch` kept an amendment that the log had refused](bugs/operators/fetch-keeps-refused-amendment.md)
 - [The first step of a rotation waited for nothing](bugs/operators/first-step-waits-for-nothing.md)
+- [A full access log was paged as an accusation](bugs/operators/full-log-called-accusation.md)
 - [A key that was given in place of its file was printed](bugs/operators/key-as-argument-printed.md)
 - [`health` said ok about a router that had trouble with its files](bugs/operators/long-reload-error-hides-router.md)
 - [A command whose result was lost exited with 0](bugs/operators/lost-output-exits-0.md)
@@ -641,6 +650,7 @@
 - [Under the shipped unit, journald dropped most of a busy router's access log](bugs/operators/unit-drops-access-log.md)
 - [An upgrade beside a down approver could not be signed](bugs/operators/upgrade-advises-retiring-approver.md)
 - [`draft upgrade` advised retiring the last coordinator](bugs/operators/upgrade-advises-retiring-last-coordinator.md)
+- [`health` and `can-stop` counted routers that served no one](bugs/operators/useless-routers-counted.md)
 - [`draft vouch` did not wait for approvers that were starting](bugs/operators/vouch-beats-starting-approvers.md)
 - [`status` did not say why a range waited for witnesses](bugs/operators/wait-for-witnesses-unexplained.md)
 - [A waiver could not be submitted twice](bugs/operators/waiver-not-repeatable.md)
