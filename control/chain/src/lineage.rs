@@ -80,6 +80,8 @@ pub struct Lineage {
     later: BTreeMap<u32, Link>,
     /// Each key that was replaced or retired, with the first charter in which it opens nothing.
     revoked: BTreeMap<PublicKey, u32>,
+    /// The former keys that amendments have dropped for room, each with the first charter that lacks it.
+    dropped: BTreeMap<ProcessId, Vec<(u32, PublicKey)>>,
 }
 
 impl Lineage {
@@ -93,6 +95,7 @@ impl Lineage {
             newest,
             later: BTreeMap::new(),
             revoked: BTreeMap::new(),
+            dropped: BTreeMap::new(),
         }
     }
 
@@ -306,6 +309,14 @@ impl Lineage {
                 self.revoked.insert(before.key, charter.number);
             }
         }
+        for (id, (before, now)) in (0..).map(ProcessId).zip(self.newest.members.iter().zip(&charter.members))
+        {
+            for &key in
+                before.former_keys.iter().filter(|key| epoch.is_none() && !now.former_keys.contains(key))
+            {
+                self.dropped.entry(id).or_default().push((charter.number, key));
+            }
+        }
         let earlier = self.digest(self.newest.number).filter(|_| epoch.is_none());
         let parent = epoch.as_ref().map(|epoch| epoch.value.parent);
         let digest = Hash::of("charters", &(earlier, parent, summary.hash));
@@ -318,6 +329,10 @@ impl Lineage {
         let mut lineage = self.clone();
         lineage.later.retain(|&own, _| own <= number);
         lineage.revoked.retain(|_, revoked| *revoked <= number);
+        lineage.dropped.retain(|_, keys| {
+            keys.retain(|&(since, _)| since <= number);
+            !keys.is_empty()
+        });
         lineage.newest = Arc::new(self.as_of(number));
         lineage
     }
@@ -332,6 +347,7 @@ impl Lineage {
             first_summary,
             later: BTreeMap::new(),
             revoked: BTreeMap::new(),
+            dropped: BTreeMap::new(),
         }
     }
 
@@ -380,6 +396,7 @@ impl Lineage {
     pub fn keys_since(&self, charter: u32, id: ProcessId) -> impl Iterator<Item = PublicKey> {
         let member = self.newest.member(id).into_iter();
         let keys = member.flat_map(|member| std::iter::once(&member.key).chain(&member.former_keys));
+        let keys = keys.chain(self.dropped.get(&id).into_iter().flatten().rev().map(|(_, key)| key));
         let current = self.newest.role(id).and(self.newest.member(id)).map(|member| member.key);
         let lasted = move |key: &PublicKey| self.revoked.get(key).is_some_and(|&revoked| revoked > charter);
         keys.copied().filter(move |key| Some(*key) == current || lasted(key))
