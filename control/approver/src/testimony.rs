@@ -48,10 +48,17 @@ impl Testifier {
         // had failed alone. So they are named together.
         for site in map.charter().sites.values() {
             let Some(&node) = silent.iter().find(|node| site.contains(node)) else { continue };
-            let is_overdue = |node| silent.contains(&node) || map.is_dead(node) || watch.is_held(now, node);
-            if map.is_site_down(node, |node| watch.suspects().contains(&node))
-                && !map.is_site_down(node, is_overdue)
-            {
+            let is_away = |node| {
+                watch.is_held(now, node)
+                    && watch.suspects().contains(&node)
+                    && watch.is_silent(now, node, map.charter())
+            };
+            let is_overdue = |node| silent.contains(&node) || map.is_dead(node) || is_away(node);
+            if map.is_site_down(node, is_overdue) {
+                // The rules know of the site's loss only if its held nodes are named too, and then let none of them die.
+                silent.extend(site.iter().filter(|&&node| is_away(node) && !map.is_dead(node)));
+                silent.sort_unstable();
+            } else if map.is_site_down(node, |node| watch.suspects().contains(&node)) {
                 silent
                     .retain(|&node| !site.contains(&node) || watch.is_long_silent(now, node, map.charter()));
             }
