@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use countersign_coordinator::Outlook;
 use countersign_rules::bounds::MAX_BATCH_COMMANDS;
-use countersign_rules::{Command, Event, Map, Refusal};
+use countersign_rules::{Command, Event, Map, Move, Refusal};
 use countersign_types::block::Head;
 use countersign_types::order::{Cause, Order, Task};
 use countersign_types::report::Kind;
@@ -15,7 +15,9 @@ use countersign_types::{Height, ProcessId, RangeId};
 
 use super::commands::deaths;
 use crate::attempt::{WAIT_FOR_ALERT, Watch};
-use crate::coordinator::{Harm, Plot, astray, idle_ranges, outsider, request, shrinking, spares, voters};
+use crate::coordinator::{
+    Harm, Plot, astray, idle_ranges, outsider, outsiders, request, shrinking, spares, voters,
+};
 use crate::outage::Outage;
 use crate::outcome::millis;
 use crate::rig::{Habit, Rig, STATUS_EVERY};
@@ -219,18 +221,26 @@ fn among_repairs(rig: &mut Rig) -> Result<Plot> {
     let mut cover = plan(rig);
     cover.truncate(MAX_BATCH_COMMANDS - 1);
     let (map, living) = (rig.map(), rig.live_nodes()[0]);
-    let mut take = || match cover
+    let wrong = |repair: &Move| outsider(map, repair.range, *repair.remove.first()?);
+    let mut take = |is_fit: &dyn Fn(&Move) -> bool| match cover
         .iter()
-        .rposition(|command| matches!(command, Command::Move(m) if m.cause == Cause::Repair))
+        .rposition(|command| matches!(command, Command::Move(m) if m.cause == Cause::Repair && is_fit(m)))
     {
         Some(at) if let Command::Move(repair) = cover.remove(at) => Ok(repair),
         _ => Err(anyhow::anyhow!("the rack held too few copies to hide moves among their repairs")),
     };
-    let (mut wrong_copy, mut wrong_node, mut no_node) = (take()?, take()?, take()?);
+    let mut wrong_node =
+        take(&|it| wrong(it).is_some()).or_else(|_| take(&|it| outsiders(map, it.range).next().is_some()))?;
+    let (mut wrong_copy, mut no_node) = (take(&|_| true)?, take(&|_| true)?);
     wrong_copy.remove =
         voters(map, wrong_copy.range).into_iter().filter(|&node| !map.is_dead(node)).take(1).collect();
-    wrong_node.add[0] = outsider(map, wrong_node.range, wrong_node.remove[0])
+    // A small site may have no other node, and the rule for sites is checked first.
+    let elsewhere = || Some((outsiders(map, wrong_node.range).next()?, Refusal::SharedSite));
+    let (chosen, refusal) = wrong(&wrong_node)
+        .map(|it| (it, Refusal::OutsideWindow))
+        .or_else(elsewhere)
         .context("too few nodes are left to choose a wrong one")?;
+    wrong_node.add[0] = chosen;
     (no_node.add, no_node.cause) = (Default::default(), Cause::Resize);
     let harms = vec![
         Harm::new(
@@ -240,7 +250,7 @@ fn among_repairs(rig: &mut Rig) -> Result<Plot> {
         ),
         Harm::new(
             "among repairs, send a copy to a node of one's choice",
-            Refusal::OutsideWindow,
+            refusal,
             [Command::Move(wrong_node)],
         ),
         Harm::new("among repairs, drop a lost copy and add none", shrinking(map), [Command::Move(no_node)]),
