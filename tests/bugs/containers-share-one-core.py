@@ -3,7 +3,7 @@
 Promise: "A busy loop that has had to wait for a core pins itself to a free one" (docs/internals/processes.md).
 Trigger: each node has a network namespace of its own, as in any container. A claim on a core is an abstract socket's name,
 which other namespaces cannot see. It needs four cores or more.
-Expected: no two loops are pinned to one core.
+Expected: no loop is pinned, since none can know which cores are free.
 CONTROL=1: the same addresses, in one namespace.
 """
 
@@ -75,6 +75,6 @@ with Founded(nodes, control="10.99.0.", wrappers=wrappers) as c:
     print(load.communicate()[0])
     assert load.returncode == 0, "set-up: the load failed"
     verdict(
-        shared < 3,
+        not pinned,
         f"two or more nodes were pinned to one core in {shared} of {looks} looks, and some node was pinned in {pinned}",
     )

@@ -23,7 +23,9 @@ with Cluster(nodes=3, racks=3) as c:
         admit_feeder(c, number)
         start_feeder(c, c.scratch / "archive", number)
     client, spare, writer = c.conn(), Conn("127.0.0.1:6601", c.password), Conn("127.0.0.1:6602", c.password)
-    until(lambda: client("INCR", "begun") and "op1" in str(spare("XRANGE", "feed:", "-", "+")), 30, "the feed")
+    until(
+        lambda: client("INCR", "begun") and "op1" in str(spare("XRANGE", "feed:", "-", "+")), 30, "the feed"
+    )
     last, seen = writer("XREAD", "STREAMS", "feed:", "+")[0][1][-1][0], 0
     for number in range(PAYMENTS):
         assert client("SET", f"paid:{number}", 30) == b"OK"

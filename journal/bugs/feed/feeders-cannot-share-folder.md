@@ -1,6 +1,6 @@
 # Feeders with users of their own could not share a folder
 
-**Found by** the independent test with outside programs.
+**Found by** the independent test of the connectors.
 
 **How it showed.** The spare exited with "Permission denied".
 

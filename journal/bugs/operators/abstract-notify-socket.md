@@ -1,6 +1,6 @@
 # A process never said that it was ready on an abstract socket
 
-**Found by** the independent test with outside programs.
+**Found by** the independent test of the connectors.
 
 **How it showed.** With `NOTIFY_SOCKET=@name`, nothing arrived.
 

@@ -11,6 +11,7 @@ use countersign_rules::{Entry, Map, Rebuild};
 use countersign_types::command::Route;
 use countersign_types::holding::{self, Holding};
 use countersign_types::order::{Outline, Task};
+use countersign_types::status::NodeState;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::Position;
 use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion, Span, Standing};
@@ -24,6 +25,9 @@ use crate::output::{SpanText, note};
 use crate::setup::slips::{Allowed, Assessment, Slip};
 
 const EMPTY: &str = "empty";
+/// Every process replays an entry in one turn.
+const RANGES_PER_REBUILD: usize = 10_000;
+
 /// For a copy on an empty, old or damaged disk, beside a voter that is lost.
 pub const GIVE_UP: &str = "stop their nodes too, wait until it shows them dead, and name them with the lost ones in `draft rebuild`";
 
@@ -74,8 +78,9 @@ pub fn draft(
     *findings = survey.assess(&ranges);
     findings.slips.extend(survey.opened(&ranges, is_standby(panel)?));
     findings.slips.extend(torn(access, panel, (map, &next))?);
+    let steps = survey.steps(&ranges).into_iter().map(|ranges| Entry::Rebuild(unsigned(Rebuild { ranges })));
     let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
-    Ok(retirement.into_iter().chain([Entry::Rebuild(unsigned(Rebuild { ranges }))]).collect())
+    Ok(retirement.into_iter().chain(steps).collect())
 }
 
 /// What is wrong now with the survivors that these decisions name, if they hold a rebuild that is still to come.
@@ -97,8 +102,12 @@ pub fn recheck(access: &Access, panel: &mut Panel, map: &Map, decisions: &[Entry
     Ok(slips)
 }
 
-fn is_standby(panel: &mut Panel) -> Result<bool> {
-    Ok(Overview::ask(panel)?.followed_ms().is_some())
+/// As far as leaders tell. One whose range is open outranks a copy that has missed the promotion.
+fn is_standby(panel: &mut Panel) -> Result<Option<bool>> {
+    let overview = Overview::ask(panel)?;
+    let is_open =
+        overview.nodes.iter().any(|it| it.state == NodeState::Live && it.stats.leaders > it.stats.restoring);
+    Ok(overview.followed_ms().map(|_| true).or(is_open.then_some(false)))
 }
 
 fn torn(access: &Access, panel: &Panel, (map, next): (&Map, &Charter)) -> Result<Option<Slip>> {
@@ -327,8 +336,29 @@ impl<'a> Survey<'a> {
             && self.whole_copies(node, &self.span(range)).iter().flatten().any(is_earlier)
     }
 
+    /// Divides a rebuild into entries that each fit a block and a turn. Ranges that share an old copy, or may be merging,
+    /// stay together: the first to begin would take that copy from the others.
+    fn steps(&self, named: &[(RangeId, ProcessId)]) -> Vec<Vec<(RangeId, ProcessId)>> {
+        let mut copies = Vec::from_iter(self.answers.values().flatten().flatten().map(|it| &it.span));
+        copies.sort_by_key(|span| &span.start);
+        let (mut copies, mut open) = (copies.into_iter().peekable(), Vec::new());
+        let (survivors, mut steps) = (BTreeMap::from_iter(named.iter().copied()), Vec::<Vec<_>>::new());
+        for (range, &survivor) in self.map.ranges().filter_map(|it| Some((it, survivors.get(&it)?))) {
+            let start = self.span(range).start;
+            open.extend(std::iter::from_fn(|| copies.next_if(|span| span.start < start)));
+            open.retain(|span| span.ends_after(&start));
+            let is_apart = open.is_empty() && self.map.order(range).is_none();
+            match steps.last_mut().filter(|step| step.len() < RANGES_PER_REBUILD || !is_apart) {
+                Some(step) => step.push((range, survivor)),
+                None => steps.push(vec![(range, survivor)]),
+            }
+        }
+        steps.iter_mut().for_each(|step| step.sort_unstable());
+        steps
+    }
+
     /// The ranges of a standby that would serve clients, since their survivors do not know that they are closed.
-    fn opened(&self, named: &[(RangeId, ProcessId)], is_standby: bool) -> Vec<Slip> {
+    fn opened(&self, named: &[(RangeId, ProcessId)], is_standby: Option<bool>) -> Vec<Slip> {
         let slip = |&(range, survivor): &(RangeId, ProcessId)| {
             let span = self.span(range);
             let closed = Vec::from_iter(
@@ -342,7 +372,8 @@ impl<'a> Survey<'a> {
             (!holding::gaps(&span, &closed).is_empty()).then(|| Slip::new("standby", reason))
         };
         // Only leaders tell the approvers of it, and no range may have one.
-        let is_standby = is_standby || self.answers.values().flatten().flatten().any(|it| it.follows);
+        let is_standby =
+            is_standby.unwrap_or_else(|| self.answers.values().flatten().flatten().any(|it| it.follows));
         named.iter().filter(|_| is_standby).filter_map(slip).collect()
     }
 
@@ -588,9 +619,27 @@ mod tests {
             survey.opened(&[(RANGE, node)], is_standby).len()
         };
         let copies = [vec![], vec![copy(map, 1, 1)], vec![Holding { is_closed: true, ..copy(map, 1, 1) }]];
-        assert_eq!([true, false].map(|is| copies.clone().map(|it| slips(it, is))), [[1, 1, 0], [0; 3]]);
+        assert_eq!([true, false].map(|is| copies.clone().map(|it| slips(it, Some(is)))), [[1, 1, 0], [0; 3]]);
         let other = Holding { span: map.span(RangeId(2)).unwrap(), follows: true, ..copy(map, 1, 1) };
-        assert_eq!(slips(vec![other], false), 1, "only a copy with no leader knows of the standby");
+        assert_eq!(slips(vec![other.clone()], Some(false)), 0, "it has missed the promotion");
+        assert_eq!(slips(vec![other], None), 1, "only a copy with no leader knows of the standby");
+    }
+
+    #[test]
+    fn a_large_rebuild_takes_several_entries_that_divide_no_old_copy() {
+        let map = &Testbed::new(6, 6, (2 * RANGES_PER_REBUILD + 1) as _).map;
+        let node = map.voters(RANGE)[0].node;
+        let named = Vec::from_iter(map.ranges().map(|range| (range, node)));
+        let lengths = |copies: Vec<Holding>| {
+            let survey = Survey { map, next: map.charter(), answers: [(node, Ok(copies))].into() };
+            Vec::from_iter(survey.steps(&named).iter().map(Vec::len))
+        };
+        assert_eq!(lengths(vec![copy(map, 1, 1)]), [RANGES_PER_REBUILD, RANGES_PER_REBUILD, 1]);
+        let unsplit = Span { start: Default::default(), ..map.span(named[RANGES_PER_REBUILD].0).unwrap() };
+        assert_eq!(
+            lengths(vec![Holding { span: unsplit, ..copy(map, 1, 1) }]),
+            [RANGES_PER_REBUILD + 1, RANGES_PER_REBUILD]
+        );
     }
 
     #[test]

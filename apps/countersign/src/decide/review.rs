@@ -191,12 +191,12 @@ impl Review {
             slips.push(Slip::new("epoch", reason));
         }
         self.changes.push(format!("rebuild {} ranges, each from one surviving copy", rebuild.ranges.len()));
-        self.assessment.warnings.push(
+        self.assessment.warnings.extend(self.rebuilt.is_empty().then(||
             "POSSIBLE DATA LOSS: in the spans below, acknowledged writes that had not reached the survivor are \
              lost, and writes that got no answer, or that the lost copies declined without it, may take effect. \
              That may tear transactions across tags, whose other keys stay changed"
                 .into(),
-        );
+        ));
         self.rebuilt.extend(rebuild.ranges.iter().map(|&(range, survivor)| Rebuilt {
             range,
             span: span_of(map, range),
