@@ -12,4 +12,4 @@
 
 **Cost.** 36 bytes of memory in each process for each dropped key.
 
-**Left.** Checks that have only a charter, as of a link's greeting and of a disk's mark, still do not know such a key.
+**Left.** On a very busy machine the first script still left its key unserved in two runs of ten, and failed its set-up in one. It stays open. Checks that have only a charter, as of a link's greeting and of a disk's mark, still do not know such a key.
