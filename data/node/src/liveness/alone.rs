@@ -134,7 +134,10 @@ impl Alone {
     /// For a router's lease.
     pub fn listed(&self, now: Millis) -> Vec<(ProcessId, Listing, Millis)> {
         let listed = self.pairs.iter().filter_map(|(&node, pair)| Some((node, pair.listing(now)?)));
-        listed.map(|(node, (listing, for_ms))| (node, listing, for_ms)).collect()
+        // It has failed if no node or approver answers it, and must not stop the reads of a router that still hears it.
+        let has_failed = self.unheard_since().is_some_and(|at| now - at >= APPROVER_SILENT_MS);
+        let told = |listing| if has_failed && listing == Listing::Behind { Listing::Out } else { listing };
+        listed.map(|(node, (listing, for_ms))| (node, told(listing), for_ms)).collect()
     }
 
     /// The peers to ping soon. One lost ping must not put a peer out, so these are the ones that are about to be. A few
