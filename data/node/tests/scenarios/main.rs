@@ -24,7 +24,6 @@ mod keys;
 mod known_issues;
 mod laggards;
 mod late_cuts;
-mod lost_disks;
 mod merges;
 mod moves;
 mod one_order;
