@@ -451,6 +451,7 @@
 - [A process that only the approvers told of another went on voting](bugs/command-log/displaced-by-approvers-goes-on.md)
 - [A revoked approver's share blocked every later draw](bugs/command-log/draw-stuck-after-revoke.md)
 - [An approver that caught up reported drift](bugs/command-log/drift-after-catching-up.md)
+- [What a dropped key had signed looked forged](bugs/command-log/dropped-keys-look-forged.md)
 - [An approver on an empty disk stays at block 0 if two others' keys were replaced first](bugs/command-log/empty-approver-misses-new-keys.md)
 - [For a day after a hold, a coordinator could send repairs outside their windows](bugs/command-log/ended-hold-lets-coordinator-leave-window.md)
 - [An epoch was drafted on an empty log, beside an approver that had all of it](bugs/command-log/epoch-draft-drops-whole-log.md)
@@ -664,10 +665,12 @@
 - [A range that was signed to begin empty began with the old copy of one that it had absorbed](bugs/rebuilds/empty-rebuild-serves-merged-copy.md)
 - [A range that was to begin empty began with a long-replaced copy](bugs/rebuilds/empty-rebuild-serves-old-copy.md)
 - [A range that was rebuilt empty waited for all its new voters](bugs/rebuilds/empty-rebuild-waits-for-down-voter.md)
+- [At full size, a rebuild retired the nodes and was never logged](bugs/rebuilds/large-rebuild-never-logged.md)
 - [A repair's learner kept a rebuilt range from beginning](bugs/rebuilds/learner-keeps-rebuild-from-beginning.md)
 - [A range with no copy left held up the rebuild of all others](bugs/rebuilds/lost-range-with-open-repair.md)
 - [A copy that had once been full kept nothing at a later rebuild](bugs/rebuilds/once-full-keeps-nothing.md)
 - [The advice for an outdated survivor could lose another range](bugs/rebuilds/outdated-advice-loses-last-copy.md)
+- [`draft rebuild` called a promoted cluster a standby](bugs/rebuilds/promoted-cluster-called-standby.md)
 - [A rebuild that was drafted again named its racks' new nodes as lost](bugs/rebuilds/rebuild-again-names-new-rack.md)
 - [A merge at the end of the survivor's log emptied the lower range](bugs/rebuilds/rebuild-amid-a-merge.md)
 - [A rebuild ended open disputes, and forgot replies](bugs/rebuilds/rebuild-ends-dispute.md)
@@ -699,6 +702,7 @@
 - [One waiting range kept an emptied disk from all its others](bugs/repair/emptied-disk-blocked-by-first-range.md)
 - [A retired node's erasure left its map and its reports](bugs/repair/erasure-leaves-small-files.md)
 - [Ordinary work raised alarms](bugs/repair/false-alarms.md)
+- [One hold let a lost site's nodes be declared dead](bugs/repair/hold-lets-lost-site-die.md)
 - [A voter took an image for a step that it could not check](bugs/repair/image-for-an-outdated-step.md)
 - [A streamed image was joined from two entries](bugs/repair/image-of-two-entries.md)
 - [A repair stopped its range while both survivors sat out](bugs/repair/joining-leader-lacks-witness.md)
@@ -730,6 +734,7 @@
 ## Bugs: replication
 
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
+- [A node that was cut off stopped its range's reads](bugs/replication/cut-off-node-stops-reads.md)
 - [A deposed leader skipped a write to keys that it had itself opened](bugs/replication/deposed-leader-skips-a-write.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](bugs/replication/discarded-branch-node-refuses-start.md)
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
