@@ -28,6 +28,7 @@
 - [Tests that failed only sometimes](decisions/steady-tests.md). The cause of each, and checkpoints that are paced by merging.
 - [Stray messages, and one source's word](decisions/stray-messages.md). Screen every message for its key, its head and its question, and agree each shown field by itself.
 - [Cutting the manual](decisions/the-manual.md). A page keeps what a reader acts on or must believe, and the code keeps its own numbers.
+- [Fixes that are written and not applied](decisions/unapplied-fixes.md). Six patches, and what each still needs.
 - [What two faults, or trusted keys, can still lose](decisions/what-two-faults-can-lose.md). For each loss that the threat model admits: why no fix exists, or which is left to try. These are arguments, and none was modelled.
 - [Full disks, polls of voters and test clusters: what was merged](decisions/what-was-merged.md). The second voter's signature and the start of a role are now written once. Three wider merges each made the code longer, and are kept as patches.
 
@@ -381,6 +382,7 @@
 - [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
 - [`MGET`, `EXISTS` and `DEL` of over 5,000 keys of one tag are refused](bugs/clients/long-delete-in-one-tag-refused.md)
 - [One command with long keys got others' writes refused by a slow log](bugs/clients/long-keys-fail-slow-log.md)
+- [A long tag stops another user's `SCAN`](bugs/clients/long-tag-stops-others-scan.md)
 - [A burst of refusals with long keys filled the access log's disk](bugs/clients/many-refusals-fill-log.md)
 - [A range that kept absorbing its neighbours never ticked](bugs/clients/merges-stop-id-clock.md)
 - [A transaction with no `WATCH` got nil, which redis-rs took for success](bugs/clients/nil-drops-innocent-transaction.md)
@@ -413,6 +415,7 @@
 - [A `SCAN` that repeated `MATCH` stalled a router's thread](bugs/clients/repeated-match-stalls-router.md)
 - [A repeated refusal got an honest leader reported](bugs/clients/repeated-refusal-blames-leader.md)
 - [A transaction that was sent again ran without its `WATCH`](bugs/clients/resent-exec-loses-watch.md)
+- [A stopping router exits with replies unsent](bugs/clients/router-exits-before-replies-are-fetched.md)
 - [A router took gigabytes beyond its bound on memory](bugs/clients/router-memory-goes-uncounted.md)
 - [A user who may write could still spell out others' tags with `SCAN`](bugs/clients/scan-counts-spell-others-tags.md)
 - [`SCAN` let a user with a `{*}` prefix spell out other keys' names](bugs/clients/scan-reveals-others-keys.md)
@@ -421,6 +424,7 @@
 - [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
 - [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
 - [A router's stop took half a second's pause for the end of a pipeline](bugs/clients/sigterm-cuts-asyncio-pipeline.md)
+- [A stop cuts a pipeline whose first piece is short](bugs/clients/sigterm-cuts-pipeline-with-short-head.md)
 - [A client that wrote before it read lost its replies](bugs/clients/sigterm-drops-pipelines-replies.md)
 - [A router's stop ended after 5 s, with replies still owed](bugs/clients/sigterm-outruns-pipeline.md)
 - [A router's stop reset a busy client's connection, with a reply unread](bugs/clients/sigterm-resets-unread-replies.md)

@@ -8,4 +8,6 @@
 
 **Fix.** A node that no other node and no approver answers counts as failed, and no longer says so.
 
+**What failed.** The first fix went by when the node had last listed a peer, and the test still failed in six runs of six.
+
 **Cost.** Beside a liar, that cut is now like any other failure in turn, which is open.

@@ -135,7 +135,7 @@ impl Alone {
     pub fn listed(&self, now: Millis) -> Vec<(ProcessId, Listing, Millis)> {
         let listed = self.pairs.iter().filter_map(|(&node, pair)| Some((node, pair.listing(now)?)));
         // It has failed if no node or approver answers it, and must not stop the reads of a router that still hears it.
-        let has_failed = self.unheard_since().is_some_and(|at| now - at >= APPROVER_SILENT_MS);
+        let has_failed = !self.claims.hears_approvers() && now - self.company_at >= APPROVER_SILENT_MS;
         let told = |listing| if has_failed && listing == Listing::Behind { Listing::Out } else { listing };
         listed.map(|(node, (listing, for_ms))| (node, told(listing), for_ms)).collect()
     }
