@@ -51,7 +51,7 @@ with Cluster(nodes=3, racks=3, routers=2) as c:
     threading.Thread(target=balance, args=(listener, ports), daemon=True).start()
     assert onlooker("SET", "statements", b"s" * 1_000_000) == b"OK"
     keys = [f"{{a{number}}}:balance" for number in range(20)]
-    pipeline = redis.Redis(*listener.getsockname(), password=c.password).pipeline(transaction=False)
+    pipeline = redis.Redis(*listener.getsockname(), password=c.password).pipeline(transaction=False)  # type: ignore[misc]
     for key in keys:
         pipeline.decrby(key, 30)
     pipeline.get("statements")

@@ -49,7 +49,7 @@ def balance(listener: socket.socket, routers: list[str]) -> None:
 with Cluster(nodes=3, racks=3, routers=2) as c:
     listener, onlooker = socket.create_server(("127.0.0.1", 0)), c.conn(1)
     threading.Thread(target=balance, args=(listener, c.routers), daemon=True).start()
-    pipeline = redis.Redis(*listener.getsockname(), password=c.password).pipeline(transaction=False)
+    pipeline = redis.Redis(*listener.getsockname(), password=c.password).pipeline(transaction=False)  # type: ignore[misc]
     for _ in range(30 if os.environ.get("CONTROL") else 0):
         pipeline.get(KEY)
     pipeline.decrby(KEY, 30)

@@ -1,6 +1,6 @@
 # An S3 prefix meant something else than to other tools
 
-**Found by** the independent test that started from other stores' bug reports.
+**Found by** an independent test.
 
 **How it showed.** A backup that was copied under `März` or `march~1` "had no manifest". A folder that a web console had made "was not empty".
 

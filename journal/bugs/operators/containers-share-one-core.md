@@ -1,6 +1,6 @@
 # Nodes in containers pinned themselves to one core
 
-**Found by** the independent test that started from other stores' bug reports.
+**Found by** an independent test.
 
 **How it showed.** Three busy nodes, each in a network namespace, shared a core while others were free.
 

@@ -1,6 +1,6 @@
 # A full access log was paged as an accusation
 
-**Found by** the independent test that started from other stores' bug reports.
+**Found by** an independent test.
 
 **How it showed.** The example rules said "router1 is accused of log-failing".
 

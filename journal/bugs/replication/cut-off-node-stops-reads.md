@@ -1,6 +1,6 @@
 # A node that was cut off stopped its range's reads
 
-**Found by** the fault test `a_voter_that_was_given_up_while_the_other_copied_the_leader_comes_back_by_itself`, in nine runs of nine after [claims](../../decisions/claims.md) were added.
+**Found by** the fault test `a_voter_that_was_given_up_while_the_other_copied_the_leader_comes_back_by_itself`, in every run after [claims](../../decisions/claims.md) were added.
 
 **How it showed.** Writes succeeded, and reads got `TRYAGAINLATER`, even after operators had vouched.
 
