@@ -20,6 +20,7 @@ mod hot_spots;
 mod ids;
 mod images;
 mod imports;
+mod in_turn;
 mod keys;
 mod known_issues;
 mod laggards;

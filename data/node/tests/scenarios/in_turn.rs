@@ -1,0 +1,112 @@
+//! A liar loses no write though its two honest peers fail in turn, and an honest range serves all the same.
+
+use countersign_types::command::{Op, Reply, Value};
+use countersign_types::{ProcessId, Role};
+
+use crate::cluster::{Cluster, Sent, bytes};
+use crate::moves::has_entries;
+use crate::parting::deny_a_write;
+
+/// With each order of the three voters.
+fn each_cast() -> impl Iterator<Item = (Cluster, [ProcessId; 3])> {
+    [[0, 1, 2], [1, 0, 2], [1, 2, 0], [2, 0, 1], [0, 2, 1], [2, 1, 0]].into_iter().map(|places| {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.run(5_000);
+        cluster.write("b");
+        let voters = cluster.voters();
+        (cluster, places.map(|at| voters[at]))
+    })
+}
+
+#[track_caller]
+fn assert_is_not_gone(cluster: &mut Cluster, key: &str) {
+    cluster.run(20_000);
+    cluster.submit(0, Op::Get { key: bytes(key) });
+    assert_ne!(cluster.await_result(0), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+/// The range has waited for its only honest holder.
+#[track_caller]
+fn assert_returns_with(cluster: &mut Cluster, [liar, holder]: [ProcessId; 2]) {
+    cluster.heal();
+    cluster.crash(liar);
+    cluster.start(holder);
+    cluster.run(20_000);
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn an_honest_range_and_its_new_child_serve_after_failures_in_turn() {
+    for (mut cluster, [_, second, third]) in each_cast() {
+        cluster.crash(third);
+        cluster.write("a");
+        cluster.split("m");
+        cluster.write("z");
+        cluster.crash(second);
+        cluster.start(third);
+        cluster.run(2_000);
+        ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+        ["c", "y"].into_iter().for_each(|key| cluster.write(key));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a liar could deny it")]
+fn known_issue_a_node_that_is_cut_off_from_a_peer_and_from_approvers_backs_no_write() {
+    for hidden_from in 2..=4 {
+        for (mut cluster, [liar, second, third]) in each_cast() {
+            let far = [&cluster.with_role(Role::Approver)[..hidden_from], &[third]].concat();
+            cluster.lose(move |it| {
+                (it.touches(second) && far.iter().any(|&id| it.touches(id)))
+                    || (it.touches(liar) && it.touches(third))
+            });
+            cluster.run(8_000);
+            cluster.submit(0, Op::Set { key: bytes("a"), value: bytes("a") });
+            assert!(cluster.await_result(0).is_err(), "a liar could deny it to the third copy");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_no_kind_of_restart_forgets_a_noted_write() {
+    let restarts: [fn(&mut Cluster, ProcessId); 3] = [
+        |it, node| it.crash(node),
+        |it, node| {
+            it.restart(node);
+            it.crash(node);
+        },
+        |it, node| {
+            it.run(2_000);
+            it.lose_power(node);
+        },
+    ];
+    for end in restarts {
+        for (mut cluster, [liar, second, third]) in each_cast().take(2) {
+            cluster.lose(move |sent| sent.to == third && has_entries(sent));
+            deny_a_write(&mut cluster, liar, |cluster| {
+                cluster.crash(second);
+                cluster.heal();
+                end(cluster, third);
+                cluster.start(third);
+            });
+            assert_is_not_gone(&mut cluster, "a");
+            assert_returns_with(&mut cluster, [liar, second]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_crash_forgets_no_write_that_the_copy_had_promised_before_its_sync() {
+    for (mut cluster, [liar, second, third]) in each_cast().take(2) {
+        cluster.slow_logs.insert(third);
+        deny_a_write(&mut cluster, liar, |cluster| {
+            cluster.lose(move |sent: &Sent| sent.touches(second));
+            cluster.crash(third);
+            cluster.slow_logs.clear();
+            cluster.start(third);
+        });
+        assert_is_not_gone(&mut cluster, "a");
+    }
+}
