@@ -28,7 +28,7 @@
 - [Tests that failed only sometimes](decisions/steady-tests.md). The cause of each, and checkpoints that are paced by merging.
 - [Stray messages, and one source's word](decisions/stray-messages.md). Screen every message for its key, its head and its question, and agree each shown field by itself.
 - [Cutting the manual](decisions/the-manual.md). A page keeps what a reader acts on or must believe, and the code keeps its own numbers.
-- [Fixes that are written and not applied](decisions/unapplied-fixes.md). Six patches, and what each still needs.
+- [Fixes that are written and not applied](decisions/unapplied-fixes.md). Five patches, and what each still needs.
 - [What two faults, or trusted keys, can still lose](decisions/what-two-faults-can-lose.md). For each loss that the threat model admits: why no fix exists, or which is left to try. These are arguments, and none was modelled.
 - [Full disks, polls of voters and test clusters: what was merged](decisions/what-was-merged.md). The second voter's signature and the start of a role are now written once. Three wider merges each made the code longer, and are kept as patches.
 
@@ -151,6 +151,7 @@
 - [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
 - [Counting a restore's batches](decisions/counting-a-restores-batches.md). Each batch of a restore changes its keys' stage, so a range that goes back is noticed whatever made it do so.
+- [Deposits for a copy that is out](decisions/deposits.md). Unfinished, and no part of the product: approvers hold what a node backs without a peer, so that failures in turn lose nothing to a liar.
 - [Sending entries while the leader syncs them](decisions/early-entries.md). In a small cluster, followers write an entry at once and promise it only on the leader's word. A write then waits for one sync's time, and not for two.
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
 - [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
