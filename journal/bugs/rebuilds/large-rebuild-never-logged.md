@@ -13,3 +13,5 @@
 **Test.** `a_large_rebuild_takes_several_entries_that_divide_no_old_copy`, and the scripts `rebuild-at-full-size-is-never-logged` and `rebuild-outgrows-a-block`.
 
 **Cost.** A large rebuild is no longer one step. `submit` goes on where it was stopped.
+
+**Left.** The fix has not run at full size: both scripts failed their set-up on a crowded machine.
