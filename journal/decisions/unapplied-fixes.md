@@ -6,7 +6,6 @@ They lie in `unapplied/`, and most hold their own journal pages. None has passed
 
 | Patch | What it mends | What it needs |
 |---|---|---|
-| `two-lost-disks` | A young range serves its laggard after two lost disks | It was applied and taken back. With it, `sites` seed 2 fails a request, and `promises` seed 113 raises a false `false-answer` after a router's new key. Both look like older bugs on which the seeds have drifted, and neither is traced |
 | `pardons-and-settlements` | Pardons that reach too far, a failed settlement, unreported dropped writes | It was written on top of the first, and its last edits have never been compiled |
 | `repeats-and-snapshots` | Repeats under `ONCE` beside watches, snapshots between distant sites | Runs on real processes. It lets commits pause for longer |
 | `store-and-memory` | Amendments' memory, unsorted tables | It changes the charter file's format |

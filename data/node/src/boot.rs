@@ -26,7 +26,7 @@ use crate::storage::kept::Keep;
 use crate::storage::locks::WithLocks;
 use crate::storage::record::{
     self, BLOCKS_KEY, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY,
-    STARTS_KEY, SavedCopy, SavedNode,
+    STARTS_KEY, SavedCopy, SavedNode, copy_key,
 };
 use crate::storage::records::Records;
 use crate::storage::versions::Versions;
@@ -201,10 +201,18 @@ impl Node {
             let detail = format!("its log ends at {end}, but had reached {synced} when its process ended");
             env.chain.report(now, Report::observed(Kind::DiskOld, env.me, None, detail));
         }
-        let lacks_copies =
-            !is_intact || store_ends_at.is_some() || damage.iter().any(|(space, _)| *space == Space::Meta);
-        if std::mem::take(&mut node.age.state.is_fenced) || longer.is_some() || lacks_copies {
+        let lacks_entries = !is_intact || store_ends_at.is_some() || longer.is_some();
+        let records = || damage.iter().filter(|(space, _)| *space == Space::Meta).map(|(_, span)| span);
+        if std::mem::take(&mut node.age.state.is_fenced) || lacks_entries {
             env.starts.disown();
+        } else if records().next().is_some() {
+            let is_spared = |&range: &RangeId| {
+                !env.starts.is_fenced(range)
+                    && records().all(|span| !span.contains(STARTS_KEY) && !span.contains(&copy_key(range)))
+            };
+            let spared = replicas.ranges().into_iter().filter(is_spared).collect();
+            env.starts.disown();
+            env.starts.intact = spared;
         }
         // These must be the first records, since any record hides the gap from the next start.
         if env.starts.is_changed {

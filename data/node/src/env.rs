@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use countersign_chain::ChainClient;
-use countersign_raft::{Environment, Timer, Trust};
+use countersign_raft::{self as raft, Environment, Timer, Trust};
 use countersign_rules::Map;
 use countersign_types::disk::{Lsn, Queue, Store};
 use countersign_types::order::{Seat, Task, Voters};
@@ -189,6 +189,12 @@ impl Env {
         self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining)
     }
 
+    /// Whether `node` has been heard ever since this one had been running for that long.
+    pub fn has_heard_since(&self, node: ProcessId, running_ms: Millis) -> bool {
+        let now = self.now();
+        self.hears(node) && self.peers.steady_for(node, now) >= now - self.local.started_at - running_ms
+    }
+
     pub fn silent_for(&self, node: ProcessId) -> Millis {
         self.peers.silent_for(node, self.now())
     }
@@ -291,6 +297,26 @@ impl Environment for Env {
             Trust::Unproved if is_decided => Trust::Decided,
             trust => trust,
         }
+    }
+
+    fn memory(&self, range: RangeId, voters: &[Seat]) -> raft::Memory {
+        let has_testified = |seat: &Seat| {
+            seat.node == self.me
+                || self.starts.is_recorded_by(seat.node)
+                || (self.starts.is_announced() && !self.hears(seat.node))
+        };
+        let is_late = self.now() - self.local.started_at >= DISK_TEST_MS;
+        if self.starts.has_lost(range) {
+            raft::Memory::Lost
+        } else if (self.local.disk_has_passed || is_late) && voters.iter().all(has_testified) {
+            raft::Memory::Kept
+        } else {
+            raft::Memory::Untested
+        }
+    }
+
+    fn is_written_off(&self, range: RangeId) -> bool {
+        self.local.permit.last_source(range).is_some()
     }
 
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)> {

@@ -293,7 +293,10 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
     let message = match note.body {
         Body::Raft(RaftMessage::AskStatus { nonce }) => RaftMessage::Status {
             nonce,
-            status: Box::new(Status::of_members(shape.version, shape.voters.clone())),
+            status: Box::new(Status {
+                memory: env.memory(range, &shape.voters),
+                ..Status::of_members(shape.version, shape.voters.clone())
+            }),
         },
         _ if note.body.appended().is_some() => RaftMessage::Resign,
         _ => return,

@@ -379,6 +379,8 @@ pub const COMPRESSION_COST: usize = 4;
 pub const KEEP_MISSED_MS: Millis = 250;
 /// A copy that catches up leaves most of what may be unsynced to clients' writes.
 pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
+/// Copies that start together wait this long for approvers to test their disks. Ranges must serve without approvers too.
+pub const DISK_TEST_MS: Millis = 1500;
 /// A copy whose log contradicts a debt for this long asks for operators. By then a new term has had time to mend that.
 pub const OWING_MS: Millis = 5000;
 /// So does one that has lacked a debt, and committed nothing, through this many terms.

@@ -11,6 +11,7 @@ use countersign_types::{Millis, ProcessId, RangeId, Role};
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::liveness::starts::{Finding, Objections, SavedStarts};
+use crate::permit::Loss;
 use crate::storage::record::Record;
 
 pub fn flush_starts(Executor { env, services, .. }: &mut Executor) {
@@ -55,6 +56,9 @@ pub fn heed(executor: &mut Executor, witness: ProcessId, finding: Finding) {
         let is_listed = env.starts.saved.others_recovered_in == env.starts.saved.history.number;
         let is_old = is_stranger && !(shared.is_empty() && is_listed);
         if is_old {
+            let has_recovered =
+                |range: &&RangeId| replicas.state(**range).is_some_and(|it| it.raft.has_recovered());
+            env.starts.intact.extend(shared.iter().filter(has_recovered));
             env.starts.disown_all_but(others);
             env.starts.objections.peers.insert(witness);
         }
@@ -103,6 +107,35 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
     } else if is_heartbeat {
         for range in replicas.ranges().into_iter().filter(|&range| is_ready(range)) {
             starts.is_changed |= recovered_in.insert(range, number) != Some(number);
+        }
+    }
+}
+
+/// Lists the copies that wait because a quorum of their range's disks are lost. What operators have signed for stays
+/// listed until the range has a ready copy here, since a split can put another copy in the place of the one that waited.
+pub fn note_losses(Executor { env, replicas, .. }: &mut Executor) {
+    let earlier = std::mem::take(&mut env.local.permit.losses);
+    let SavedStarts { recovered_in, others_recovered_in, .. } = &env.starts.saved;
+    if recovered_in.is_empty() && *others_recovered_in > 0 {
+        return;
+    }
+    for copy in replicas.all().map(|replica| &replica.state).filter(|copy| !copy.raft.is_ready()) {
+        let (range, source) = (copy.range(), copy.raft.last_source().filter(|it| env.hears(it.node)));
+        let lasts = |it: &Loss| {
+            (Some(it.source) == source || env.local.permit.covers(it.since_ms))
+                && env.has_heard_since(it.source.node, it.since_ms)
+        };
+        if let Some(loss) = earlier.get(&range).copied().filter(lasts) {
+            env.local.permit.losses.insert(range, loss);
+        } else if let Some(source) = source {
+            let since_ms = env.now() - env.local.started_at;
+            env.local.permit.losses.insert(range, Loss { source, since_ms });
+            let detail = format!(
+                "most of its disks were emptied, damaged or put back, so {} may lack its last writes; its copy here \
+                 waits for `draft vouch`",
+                env.chain.charter().name(source.node)
+            );
+            env.chain.report(env.clock, copy.report(Kind::RepairHeld, None, detail));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::raft::{Index, Link, RaftMessage, Slice, SliceView, Term};
+use countersign_types::wire::raft::{Index, Link, Memory, RaftMessage, Slice, SliceView, Term};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::limits::Timer;
@@ -45,6 +45,16 @@ pub trait Environment {
     /// Whether the disk holds all that this range's copy has promised the `silent` voters. The `witnesses` have been
     /// voters for as long as the disk knows. See `recovery`.
     fn trust(&self, range: RangeId, silent: &[Seat], witnesses: &[Seat]) -> Trust;
+
+    /// What is known of the disk under a copy that has yet to recover, and has these voters.
+    fn memory(&self, _range: RangeId, _voters: &[Seat]) -> Memory {
+        Memory::Kept
+    }
+
+    /// Whether operators have given up the writes that the range may have lost with a quorum of its disks.
+    fn is_written_off(&self, _range: RangeId) -> bool {
+        false
+    }
 
     /// The range's voters by some record outside its log, which an old disk has not forgotten.
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)>;
@@ -116,7 +126,7 @@ pub enum Output {
     FetchImage(Seat),
     /// The write-ahead log cannot explain the copy's state. Save all of it, and then call `handle_saved`.
     Save,
-    /// The copy goes on without the status of some voter, on operators' word.
+    /// The copy goes on without the status of some voter, or without a quorum's disks, on operators' word.
     RecoveredAlone,
     /// The leader's next change of membership may have become possible.
     Progress,

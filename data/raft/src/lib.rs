@@ -48,7 +48,7 @@ mod recovery;
 mod state;
 
 pub use countersign_types::wire::raft::{
-    Appended, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Status, Term,
+    Appended, Entry, Index, Link, Memory, Position, RaftMessage, Slice, SliceView, Status, Term,
 };
 pub use environment::{Environment, NextTick, Output, Outputs, Trust};
 pub use limits::Timer;

@@ -213,6 +213,11 @@ impl<C: Change> Raft<C> {
         self.is_unproved() && !self.recovery.spurned.is_some_and(|node| env.hears(node))
     }
 
+    /// The best copy that is left, if this one waits because a quorum of the range's disks have been lost.
+    pub fn last_source(&self) -> Option<Seat> {
+        self.recovery.last_source
+    }
+
     /// The term in which it can assure a reader that it has seen no later one. Until it has recovered, it may have
     /// forgotten such a term.
     pub fn witnessed_term(&self) -> Option<Term> {
@@ -338,7 +343,8 @@ impl<C: Change> Raft<C> {
             Vote { pre_vote } if term == self.state.term => self.handle_vote(from, pre_vote, env, out),
             Resign => self.forget_leader(from.node),
             AskStatus { nonce } => {
-                let status = Box::new(self.state.status(self.leads()));
+                let mut status = Box::new(self.state.status(self.leads()));
+                status.memory = self.recovery.memory(&self.state, env);
                 self.state.send(from, Status { nonce, status }, out);
                 self.handle_leaderless(from, env, out);
             }

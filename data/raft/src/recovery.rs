@@ -13,12 +13,15 @@
 //! A copy goes on without a silent voter only if its disk is proved to hold all that it has promised that voter, or
 //! operators have decided to take it so. No time limit ends the wait.
 //!
+//! Nor does asking find a promise if a whole quorum has lost it. So each answer says what is known of its disk, and
+//! copies whose lost disks could have made a quorum wait for operators.
+//!
 //! Part of the proof is that no start came between on another disk. No start ends the asking until a quorum of
 //! approvers, or all who answered, have recorded it. So one that has promised anything is known to an honest approver
 //! of any quorum, or to each voter of the time. A voter that has joined since cannot tell.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::raft::{Index, Position, RaftMessage, Status, Term};
+use countersign_types::wire::raft::{Index, Memory, Position, RaftMessage, Status, Term};
 use countersign_types::{Millis, ProcessId};
 
 use crate::environment::{Environment, Output, Trust};
@@ -60,6 +63,8 @@ pub(crate) struct Recovery {
     phase: Phase,
     /// While it asks: only operators' word is lacking for it to go on.
     pub is_unproved: bool,
+    /// While it asks: a quorum's disks are lost, and this is the best other copy.
+    pub last_source: Option<Seat>,
     /// The owner has it take this node for silent.
     pub spurned: Option<ProcessId>,
 }
@@ -75,6 +80,14 @@ impl Recovery {
 
     pub fn restart(&mut self) {
         self.phase = Phase::default();
+    }
+
+    pub fn memory<C: Change>(&self, state: &State<C>, env: &dyn Environment) -> Memory {
+        match &self.phase {
+            Phase::Done { .. } => Memory::Kept,
+            Phase::Asking { answers, .. } => memory(state, answers, env),
+            Phase::CatchingUp { .. } => memory(state, &[], env),
+        }
     }
 
     /// For the child of the split at this index. One born since the node started has nothing to recover.
@@ -98,9 +111,10 @@ impl Recovery {
             && *nonce == Some(answered)
             && status.voters.len() + status.joining.len() <= MAX_STATUS_VOTERS
             && answers.len() < MAX_ANSWERS
-            && answers.iter().all(|answer| answer.from != from)
+            && answers.iter().all(|answer| answer.from != from || answer.status.memory != Memory::Kept)
             && electorate(state, answers, env).contains(&from)
         {
+            answers.retain(|answer| answer.from != from);
             answers.push(Answer { from, term, status });
         }
     }
@@ -145,10 +159,20 @@ impl Recovery {
             Trust::Proved
         };
         self.is_unproved = trust == Trust::Unproved;
-        if matches!(trust, Trust::Proved | Trust::Decided) && unaware.is_empty() {
+        let counted = || answers.iter().filter(|answer| others.contains(&answer.from));
+        let own_memory = if is_voter { memory(state, answers, env) } else { Memory::Kept };
+        let memory = memory_of_quorum((state.me, own_memory), counted(), others.len() + 1);
+        let is_written_off = memory == Memory::Lost && env.is_written_off(own.range);
+        let is_known = memory == Memory::Kept || is_written_off;
+        let sources = counted().filter(|it| it.status.memory == Memory::Kept || it.status.last.index > 0);
+        self.last_source = sources
+            .max_by_key(|it| (it.status.whole, it.status.last, it.from))
+            .filter(|_| memory == Memory::Lost && !is_written_off && missing.is_empty())
+            .map(|it| it.from);
+        if matches!(trust, Trust::Proved | Trust::Decided) && unaware.is_empty() && is_known {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
-            out.extend((trust == Trust::Decided).then_some(Output::RecoveredAlone));
+            out.extend((trust == Trust::Decided || is_written_off).then_some(Output::RecoveredAlone));
             return Some(self.adopt(state, answers, env));
         }
 
@@ -156,7 +180,10 @@ impl Recovery {
             *ask_at = env.after_about(env.timeout(Timer::Question));
             let nonce = *nonce.get_or_insert_with(|| env.random());
             out.extend(unaware.into_iter().map(Output::Probe));
-            for seat in missing {
+            // Those may have passed their test since, or recovered.
+            let doubtful =
+                counted().filter(|it| own_memory == Memory::Lost && it.status.memory != Memory::Kept);
+            for seat in missing.into_iter().chain(doubtful.map(|it| it.from)) {
                 out.push(Output::Probe(seat.node));
                 if env.hears(seat.node) {
                     state.send(seat, RaftMessage::AskStatus { nonce }, out);
@@ -229,6 +256,28 @@ impl Recovery {
             (*fetch_at, *give_up_at) = (env.deadline(Timer::Question), env.deadline(Timer::CatchUp));
         }
     }
+}
+
+fn memory<C: Change>(state: &State<C>, answers: &[Answer], env: &dyn Environment) -> Memory {
+    env.memory(state.members.committed().range, &electorate(state, answers, env))
+}
+
+/// The worst that holds of every disk in some quorum that includes this copy. Among an even number of `voters`, half
+/// may have been a quorum before the change or after it, unless they have both ends of the move among them.
+fn memory_of_quorum<'a>(
+    own: (Seat, Memory),
+    answers: impl Iterator<Item = &'a Answer> + Clone,
+    voters: usize,
+) -> Memory {
+    let newest = answers.clone().map(|it| &it.status).max_by_key(|it| (it.version, it.ends));
+    let is_quorum = |&least: &Memory| {
+        let all = answers.clone().map(|it| (it.from, it.status.memory)).chain([own]);
+        let seats = Voters::from_iter(all.filter(|it| it.1 >= least).map(|it| it.0));
+        let has_both_ends =
+            newest.and_then(|it| it.ends).is_some_and(|ends| ends.iter().all(|end| seats.contains(end)));
+        own.1 >= least && 2 * seats.len().saturating_sub(usize::from(has_both_ends)) >= voters
+    };
+    [Memory::Lost, Memory::Untested].into_iter().find(is_quorum).unwrap_or(Memory::Kept)
 }
 
 /// The copies that may count in a majority: the newest committed voters that anyone knows of, and any that are

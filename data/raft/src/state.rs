@@ -3,7 +3,7 @@
 use countersign_types::Millis;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{
-    Entry, Index, Link, Position, RaftMessage, SliceView, Status, Term, chain, opens_after,
+    Entry, Index, Link, Memory, Position, RaftMessage, SliceView, Status, Term, chain, opens_after,
 };
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,8 @@ impl<C: Change> State<C> {
             joining: self.members.joining(),
             whole: self.data == Data::Whole,
             leads,
+            memory: Memory::Kept,
+            ends: shape.joint.map(|it| [it.leaving, it.joining]),
         }
     }
 

@@ -51,7 +51,7 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
             format!(
                 "+ {name} takes data from one source, for the copies that waited at its ticket {start:016x} only; \
                  if a source is wrong or lies, clients are given its wrong data. It also gives up writes that it knows \
-                 of and that no voter gives it"
+                 of and that no voter gives it, and any that only lost disks had"
             )
         } else {
             format!(

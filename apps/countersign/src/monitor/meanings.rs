@@ -92,7 +92,10 @@ pub const ONE_SOURCE_LEFT: Meaning = Meaning {
     severity: Critical,
     code: "one-source-left",
     effect: "Those copies wait, since the two would confirm each other's answers even if the source were wrong.",
-    data: (AtRisk, "One copy alone holds all of each such range."),
+    data: (
+        AtRisk,
+        "One copy alone holds all of each such range. If the other disks were lost, it may lack the last writes.",
+    ),
     next: "Bring back a node that has a second copy. If there is none, and you trust the source that `countersign \
            alerts` names, sign `countersign draft vouch`.",
 };

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::history::{Answer, Ask, Promise};
 use super::write::InPlace;
 use super::{MAX_PACKED_ITEMS, Packed};
-use crate::order::Voters;
+use crate::order::{Seat, Voters};
 use crate::{Bytes, Hash, Version, codec};
 
 pub type Term = u64;
@@ -230,6 +230,21 @@ pub struct Status {
     /// Whether it can supply a snapshot.
     pub whole: bool,
     pub leads: bool,
+    pub memory: Memory,
+    /// The two ends of a move, while both are committed voters.
+    pub ends: Option<[Seat; 2]>,
+}
+
+/// What a copy's node knows of whether its disk still has what the copy has acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Memory {
+    /// The copy has recovered, or no witness has shown its disk to be old.
+    #[default]
+    Kept,
+    /// Its witnesses have yet to answer.
+    Untested,
+    /// The disk was emptied, damaged or put back.
+    Lost,
 }
 
 impl Status {

@@ -63,6 +63,9 @@ pub struct Starts {
     unheeded: Option<ProcessId>,
     /// The ids that two approvers last named.
     heeded: Vec<StartId>,
+    /// The copies that are fenced only as a precaution. Either damage has spared them, or they had recovered in this very
+    /// process when a peer objected. That peer's own disk may be the old one, and then it objects to every voter.
+    pub intact: BTreeSet<RangeId>,
     /// When each peer that is silent or shut out last sent notes all the same.
     pub noted_at: BTreeMap<ProcessId, Millis>,
     /// Messages that wait for the next record of `saved`, and for the last one to be durable. A request is kept apart
@@ -129,6 +132,7 @@ impl Starts {
     /// The disk is old, so nothing on it proves anything.
     pub fn disown(&mut self) {
         self.saved.register = Register::default();
+        self.intact.clear();
         self.disown_all_but(Vec::new());
     }
 
@@ -142,12 +146,21 @@ impl Starts {
     /// The copy may have lost promises, so it must hear from every voter to recover, whatever operators say.
     pub fn fence(&mut self, range: RangeId) {
         self.saved.recovered_in.insert(range, 0);
+        self.intact.remove(&range);
         self.saved.history.forget_blank();
         self.is_changed = true;
     }
 
     pub fn is_fenced(&self, range: RangeId) -> bool {
         self.recovered_in(range) == 0 && !self.saved.history.began_blank()
+    }
+
+    pub fn has_lost(&self, range: RangeId) -> bool {
+        self.is_fenced(range) && !self.intact.contains(&range)
+    }
+
+    pub fn is_recorded_by(&self, witness: ProcessId) -> bool {
+        self.heard.get(&witness).is_some_and(|(_, recorded)| recorded.is_some())
     }
 
     pub fn id(&self) -> StartId {
@@ -291,7 +304,7 @@ impl Starts {
         if self.heeded.contains(&stranger) {
             return false;
         }
-        let had_recorded = self.heard.get(&approver).is_some_and(|(_, recorded)| recorded.is_some());
+        let had_recorded = self.is_recorded_by(approver);
         self.objections.approvers.insert(approver, stranger);
         let is_second = self.objections.approvers.len() >= ENOUGH_APPROVERS;
         self.unheeded = (had_recorded && !is_second).then_some(approver);
@@ -318,8 +331,7 @@ impl Starts {
         (self.strangers.insert(witness, stranger) != Some(stranger)).then_some(())?;
         self.displaced.insert(witness, history.renew());
         self.is_changed = true;
-        let had_recorded = self.heard.get(&witness).is_some_and(|(_, recorded)| recorded.is_some());
-        Some(if had_recorded || !self.saved.history.may_have_forgotten(stranger) {
+        Some(if self.is_recorded_by(witness) || !self.saved.history.may_have_forgotten(stranger) {
             Finding::Stranger
         } else {
             Finding::Change

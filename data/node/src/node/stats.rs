@@ -7,6 +7,7 @@ use countersign_types::wire::health::NodeStats;
 
 use super::Node;
 use crate::executor::Executor;
+use crate::restart;
 use crate::transfer::single_source;
 
 impl Node {
@@ -29,13 +30,14 @@ impl Node {
     }
 
     pub(super) fn stats(&mut self) -> NodeStats {
+        restart::note_losses(&mut self.executor);
         let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
         let Usage { stored_bytes, free_bytes, row_bytes, keys, lacks_memory } = services.store.usage();
         let mut estimated_bytes = 0_u64;
         let (last, was_owing) = (std::mem::take(&mut self.survey), std::mem::take(&mut self.owing));
         self.survey = last.next(env);
-        let mut waits = Vec::new();
+        let mut waits = Vec::from_iter(env.local.permit.unsigned_losses().map(|(_, it)| it.since_ms));
         // One pass, since each copy is a miss in the processor's cache.
         for replica in replicas.all() {
             let copy = &replica.state;

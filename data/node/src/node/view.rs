@@ -84,9 +84,13 @@ impl Node {
     /// What operators name to let its waiting copies take their data from one source, and each one's range and source.
     pub fn single_sources(&self) -> Option<(u64, Vec<(RangeId, ProcessId)>)> {
         let Executor { env, replicas, .. } = &self.executor;
-        let waits = || replicas.all().filter_map(|it| Some((it.state.range(), it.unsigned_wait(env)?)));
-        let (ticket, _) = single_source::ticket(waits().map(|(_, wait)| wait.since_ms), env)?;
-        Some((ticket, waits().map(|(range, wait)| (range, wait.source.node)).collect()))
+        let waits = replicas.all().filter_map(|it| Some((it.state.range(), it.unsigned_wait(env)?)));
+        let mut waits = Vec::from_iter(waits.map(|(range, it)| (range, it.source.node, it.since_ms)));
+        waits.extend(
+            env.local.permit.unsigned_losses().map(|(range, it)| (range, it.source.node, it.since_ms)),
+        );
+        let (ticket, _) = single_source::ticket(waits.iter().map(|&(.., since_ms)| since_ms), env)?;
+        Some((ticket, waits.into_iter().map(|(range, source, _)| (range, source)).collect()))
     }
 
     /// What operators name to let its copies go on without entries that no voter gives them, and how many those are.

@@ -56,8 +56,7 @@ impl Wait {
     /// Operators are shown no wait for a source that is silent, so a silence ends the wait. Otherwise their signature for
     /// a later one would cover it.
     pub fn has_source(&self, env: &Env) -> bool {
-        let (node, now) = (self.source.node, env.now());
-        env.hears(node) && env.peers.steady_for(node, now) >= now - env.local.started_at - self.since_ms
+        env.has_heard_since(self.source.node, self.since_ms)
     }
 
     pub fn is_permitted(&self, env: &Env) -> bool {

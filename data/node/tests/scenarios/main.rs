@@ -25,6 +25,7 @@ mod keys;
 mod known_issues;
 mod laggards;
 mod late_cuts;
+mod lost_disks;
 mod merges;
 mod moves;
 mod one_order;

@@ -279,6 +279,10 @@ fn a_range_serves_when_the_two_copies_that_are_left_of_a_move_differ() {
         cluster.disk(nodes[2]).store().put(Space::Data, bytes("n"), Some(bytes("invented")));
         nodes[..2].iter().for_each(|&node| empty(&mut cluster, node));
         cluster.heal();
+        // Any other two could have saved a write by themselves.
+        if (one, other) != (2, 3) {
+            cluster.sign_for_single_sources(&nodes[..2]);
+        }
         cluster.run(30_000);
         assert_serves(&mut cluster);
     }

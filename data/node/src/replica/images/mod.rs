@@ -103,7 +103,8 @@ impl Images {
     }
 
     fn permitted_source(&self, copy: &State, env: &Env) -> Option<Seat> {
-        self.wait.as_ref().filter(|it| it.lasts(copy) && it.is_permitted(env)).map(|it| it.source)
+        let wait = self.wait.as_ref().filter(|it| it.lasts(copy) && it.is_permitted(env));
+        wait.map(|it| it.source).or(env.local.permit.last_source(copy.range()))
     }
 
     /// Raft cannot go on from what `origin` has in memory.

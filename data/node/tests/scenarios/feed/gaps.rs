@@ -271,6 +271,7 @@ fn two_emptied_disks_beside_a_laggard_are_a_gap_in_the_first_beat_that_they_coul
         assert_eq!(fed.records.drain(..).count(), if is_archived { 3 } else { 0 });
         [leader, other].into_iter().for_each(|node| fed.empty(node));
         [leader, other, behind].into_iter().for_each(|node| fed.start(node));
+        fed.sign_for_single_sources(&[leader, other]);
         fed.settle();
         if is_written {
             fed.write("k");

@@ -1,0 +1,159 @@
+//! A quorum of a range's disks is emptied or put back, so no copy that is left need have all its writes.
+
+use countersign_types::command::Op;
+use countersign_types::report::Kind;
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Emptied,
+    PutBack,
+}
+
+/// Only the nodes that are `lost` have the write to `z`. They are down afterwards.
+fn lose_a_write(cluster: &mut Cluster, lost: &[(ProcessId, Loss)]) {
+    cluster.write("k");
+    cluster.run(1_500);
+    let backups = Vec::from_iter(lost.iter().map(|&(node, _)| cluster.disk(node).image()));
+    let mut behind = cluster.with_role(Role::Node);
+    behind.retain(|node| lost.iter().all(|it| it.0 != *node));
+    behind.iter().for_each(|&node| cluster.stop(node));
+    cluster.write("z");
+    cluster.run(1_500);
+    for (&(node, loss), backup) in lost.iter().zip(&backups) {
+        cluster.lose_power(node);
+        if loss == Loss::Emptied { cluster.disk(node).wipe() } else { cluster.disk(node).restore(backup) }
+    }
+    behind.into_iter().for_each(|node| cluster.start(node));
+}
+
+#[track_caller]
+fn assert_waits(cluster: &mut Cluster) {
+    let until_ms = cluster.now_ms() + 3 * DEAD_AFTER_MS;
+    while cluster.now_ms() < until_ms {
+        cluster.submit(0, Op::Get { key: bytes("z") });
+        let result = cluster.await_result(0);
+        assert!(result.is_err(), "it answered {result:?}");
+    }
+}
+
+#[track_caller]
+fn assert_one_vouch_ends_the_wait(cluster: &mut Cluster, lost: &[ProcessId]) {
+    cluster.sign_for_single_sources(lost);
+    cluster.settle();
+    cluster.assert_holds("k");
+    cluster.write("z");
+    assert_eq!(cluster.tickets(), []);
+}
+
+#[test]
+fn a_young_range_waits_for_operators_after_two_disks_are_lost() {
+    for losses in [[Loss::Emptied; 2], [Loss::Emptied, Loss::PutBack], [Loss::PutBack; 2]] {
+        let mut cluster = Cluster::new(3, 1);
+        let [lost @ .., _] = cluster.voters();
+        lose_a_write(&mut cluster, &Vec::from_iter(lost.into_iter().zip(losses)));
+        lost.into_iter().for_each(|node| cluster.start(node));
+        assert_waits(&mut cluster);
+        assert!(cluster.reported.contains(&Kind::RepairHeld));
+        assert_one_vouch_ends_the_wait(&mut cluster, &lost);
+    }
+}
+
+#[test]
+fn so_does_one_of_five_copies_whose_two_laggards_agree_on_an_image() {
+    let mut genesis = countersign_testbed::genesis(5, 5, 1);
+    genesis.charter.limits.copies = 5;
+    let mut cluster = Cluster::found(genesis, 0);
+    cluster.outrun_the_logs("a");
+    let lost = &cluster.with_role(Role::Node)[..3];
+    lose_a_write(&mut cluster, &Vec::from_iter(lost.iter().map(|&node| (node, Loss::Emptied))));
+    lost.iter().for_each(|&node| cluster.start(node));
+    assert_waits(&mut cluster);
+    assert_one_vouch_ends_the_wait(&mut cluster, lost);
+}
+
+#[test]
+fn a_range_whose_disks_are_all_emptied_does_not_begin_again_by_itself() {
+    let mut cluster = Cluster::new(3, 1);
+    let lost = cluster.voters();
+    lose_a_write(&mut cluster, &lost.map(|node| (node, Loss::Emptied)));
+    lost.into_iter().for_each(|node| cluster.start(node));
+    assert_waits(&mut cluster);
+    assert_eq!(cluster.tickets(), [], "a vouch would empty it");
+}
+
+#[test]
+fn one_vouch_covers_the_image_and_the_child_of_a_split_too() {
+    for is_trimmed in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        let [lost @ .., _] = cluster.voters();
+        cluster.split("m");
+        cluster.settle();
+        ["a", "n"].iter().filter(|_| is_trimmed).for_each(|key| cluster.outrun_the_logs(key));
+        lose_a_write(&mut cluster, &lost.map(|node| (node, Loss::Emptied)));
+        lost.into_iter().for_each(|node| cluster.start(node));
+        assert_waits(&mut cluster);
+        assert_one_vouch_ends_the_wait(&mut cluster, &lost);
+    }
+}
+
+#[test]
+fn a_copy_does_not_count_on_a_disk_whose_node_has_yet_to_hear_that_it_is_emptied() {
+    let mut cluster = Cluster::new(3, 1);
+    let [first, second, _] = cluster.voters();
+    lose_a_write(&mut cluster, &[first, second].map(|node| (node, Loss::Emptied)));
+    let tells = |sent: &Sent| {
+        matches!(
+            sent.message,
+            Message::Health(HealthMessage::Witnessed(_) | HealthMessage::HeartbeatAck { .. })
+        )
+    };
+    cluster.lose(move |sent| sent.to == second && sent.from.id != first && tells(sent));
+    [first, second].into_iter().for_each(|node| cluster.start(node));
+    cluster.run(2_500);
+    assert!(!cluster.copy(first, FIRST).unwrap().ready);
+    cluster.heal();
+    assert_waits(&mut cluster);
+}
+
+#[test]
+fn the_wait_ends_with_no_vouch_once_another_copy_has_been_vouched_for() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost @ .., _] = cluster.voters();
+    lose_a_write(&mut cluster, &lost.map(|node| (node, Loss::Emptied)));
+    lost.into_iter().for_each(|node| cluster.start(node));
+    assert_waits(&mut cluster);
+    let (node, ticket) = cluster.tickets()[0];
+    cluster.amend(|charter| _ = charter.vouched_starts.insert(node, ticket));
+    cluster.settle();
+    cluster.run(1_500);
+    assert_eq!(cluster.tickets(), []);
+}
+
+/// The third disk remembers only the others' first starts, and tells both that theirs are old.
+#[test]
+fn disks_that_fail_in_turn_need_no_vouch() {
+    let mut cluster = Cluster::new(3, 1);
+    let [emptied @ .., put_back] = cluster.voters();
+    let backup = cluster.disk(put_back).image();
+    cluster.write("k");
+    for node in emptied.into_iter().chain([put_back]) {
+        cluster.lose_power(node);
+        if node == put_back {
+            cluster.disk(node).restore(&backup)
+        } else {
+            cluster.disk(node).wipe()
+        }
+        let approvers = cluster.with_role(Role::Approver);
+        cluster.lose(move |sent| node == put_back && sent.to == node && approvers.contains(&sent.from.id));
+        cluster.start(node);
+        cluster.run(500);
+        cluster.heal();
+        cluster.settle();
+        cluster.run(2_000);
+    }
+    cluster.assert_holds("k");
+}
