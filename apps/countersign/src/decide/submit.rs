@@ -27,7 +27,7 @@ use crate::inspect::{Access, Overview, Panel};
 use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
 use crate::setup::slips::{Allowed, Slip};
-use crate::upkeep::can_stop::{await_safety, unfetched_log};
+use crate::upkeep::can_stop::{await_safety, heard_copies, unfetched_log};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -118,6 +118,9 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 && cut_off(ledger.map().charter(), next)
                     .iter()
                     .any(|&id| has_key(ledger.map().charter(), id));
+            if steps == 1 && !is_epoch && !allowed.has("outage") && !allowed.has("majority") {
+                allowed.check(outage(&mut panel, [base.map(), ledger.map()], next)?.as_slice())?;
+            }
             let has_waited = await_turn(
                 &mut panel,
                 &mut ledger,
@@ -237,6 +240,40 @@ fn await_others(
     }
     let reasons = await_safety(panel, ledger, &stopping, patience)?;
     allowed.check(&Vec::from_iter(reasons.into_iter().map(|reason| Slip::new("outage", reason))))
+}
+
+/// Counts the ranges that serve now, and would not without the nodes that `next` cuts off. A single step may be urgent, or
+/// the way out of an outage. So it is refused soon rather than kept waiting, and only for ranges that it would stop itself.
+fn outage(panel: &mut Panel, [drafted_on, map]: [&Map; 2], next: &Charter) -> Result<Option<Slip>> {
+    let mut stopping = cut_off(map.charter(), next);
+    stopping.retain(|&node| map.load(node).held > 0 && has_key(map.charter(), node));
+    let started = Instant::now();
+    while !stopping.is_empty() {
+        std::thread::sleep(LISTEN_FOR);
+        let (listened, overview) = (started.elapsed(), Overview::ask(panel)?);
+        let copies = heard_copies(map, &overview, listened, &stopping);
+        let stops = |&range: &_| {
+            let voters = map.voters(range);
+            let most = |counts: &dyn Fn(ProcessId) -> bool| {
+                2 * voters.iter().filter(|seat| counts(seat.node)).count() > voters.len()
+            };
+            let stays = |node| !stopping.contains(&node);
+            // Void keys, and deaths before the draft, have made the slip `majority` already.
+            most(&|node| stays(node) && has_key(next, node) && !drafted_on.is_dead(node))
+                && most(&|node| copies.is_ready(node, range))
+                && !most(&|node| stays(node) && copies.is_ready(node, range))
+        };
+        match map.ranges().filter(stops).count() {
+            0 => break,
+            count if listened >= ALL_HEARD_WITHIN => {
+                let reason =
+                    format!("{count} ranges would stop, since another of their voters is down or not ready");
+                return Ok(Some(Slip::new("outage", reason)));
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
 }
 
 /// A retired approver gives no more blocks, so it stays until the new ones have all that it holds.

@@ -85,7 +85,13 @@ pub(super) fn ask_objections(
     Ok(objections(ledger.map(), &Overview::ask(panel)?, listened, stopping))
 }
 
-fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[ProcessId]) -> Vec<String> {
+/// The copies of the nodes that have been heard within `listened`.
+pub fn heard_copies<'a>(
+    map: &'a Map,
+    overview: &'a Overview,
+    listened: Duration,
+    stopping: &[ProcessId],
+) -> Copies<'a> {
     let charter = map.charter();
     let staying = |name: &str| charter.by_name(name).filter(|id| !stopping.contains(id));
     let is_up = |node: &&NodeStatus| {
@@ -96,7 +102,13 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         let unreachable_from = node.unreachable_from.iter().filter_map(|name| staying(name)).collect();
         Some(Account { node: charter.by_name(&node.name)?, stats: &node.stats, unreachable_from })
     });
-    let copies = Copies::new(map, heard);
+    Copies::new(map, heard)
+}
+
+fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[ProcessId]) -> Vec<String> {
+    let charter = map.charter();
+    let staying = |name: &str| charter.by_name(name).filter(|id| !stopping.contains(id));
+    let copies = heard_copies(map, overview, listened, stopping);
     let would_fail = |&range: &RangeId| !copies.can_lose(range, stopping);
 
     let mut reasons = Vec::new();
