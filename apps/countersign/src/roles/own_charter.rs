@@ -70,7 +70,7 @@ fn write_each(files: &mpsc::Receiver<CharterFile>, path: &Path) {
     let mut unsaved = None;
     loop {
         match files.recv_timeout(SAVE_CHARTER_AGAIN_AFTER) {
-            Ok(file) => unsaved = Some(file),
+            Ok(file) => unsaved = files.try_iter().last().or(Some(file)),
             Err(mpsc::RecvTimeoutError::Timeout) => {}
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }
@@ -111,4 +111,25 @@ fn its_own_file_counts_only_if_it_goes_on_from_the_operators() {
     drop(writer);
     write_each(&files, &path);
     assert_eq!(std::fs::read(&path).unwrap(), b"a disk key");
+}
+
+#[test]
+fn an_amendment_adds_only_what_it_changes_to_the_file() {
+    use countersign_testbed::{Testbed, genesis};
+    use countersign_types::block::Succession;
+    use countersign_types::codec;
+
+    let genesis = genesis(450, 30, 1);
+    let (mut bed, mut file) = (Testbed::from_genesis(&genesis), CharterFile::new(genesis).unwrap());
+    for weight in 2..22 {
+        file.lineage.admit(Succession::Amendment(bed.amendment(|it| it.members[0].weight = weight))).unwrap();
+        bed.amend(|it| it.members[0].weight = weight);
+    }
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let whole = (file.lineage.cluster(), &file.genesis, Vec::from_iter(file.lineage.successions()));
+    std::fs::write(&path, [b"countersign charter file 1\n", &codec::encode(&whole)[..]].concat()).unwrap();
+    CharterFile::load(&path).unwrap().update(&path).unwrap();
+    assert!(CharterFile::load(&path).unwrap().lineage.successions().eq(file.lineage.successions()));
+    let (bytes, one_bytes) = (path.metadata().unwrap().len() as usize, codec::size(file.lineage.newest()));
+    assert!(bytes < 2 * one_bytes, "{bytes} bytes, for a charter of {one_bytes}");
 }

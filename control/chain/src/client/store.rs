@@ -22,6 +22,8 @@ use crate::{Ledger, Lineage, Rejection, Replayed, SuccessionError};
 
 const CHECKPOINT: &str = "ledger";
 /// The charters, which may end in an epoch that no block holds yet.
+const REVISIONS: &str = "revisions";
+/// Earlier releases saved each of them whole.
 const CHARTERS: &str = "charters";
 
 /// The ranges whose shape or order has changed.
@@ -221,8 +223,8 @@ impl Store {
 
     pub fn learn_epoch(&mut self, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
         if self.ledger.learn_epoch_under(Some(&self.filed), steps)? {
-            let charters: Vec<_> = self.lineage().successions().collect();
-            self.files.replace_later(CHARTERS, codec::encode(&charters));
+            let revisions = codec::encode(&self.lineage().revisions());
+            self.files.replace_later(REVISIONS, revisions);
             self.follow_lineage();
         }
         Ok(())
@@ -351,7 +353,9 @@ fn open_ledger(
     };
     let saved = saved.filter(is_backed).or_else(|| latest_checkpoint(files, history, &Lineage::new(genesis)));
     let mut ledger = saved.map_or_else(|| Ledger::genesis(genesis), Ok)?;
-    let charters = ledger.lineage().revisions_to(read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default());
+    let charters = read_saved(files, REVISIONS).unwrap_or_else(|| {
+        ledger.lineage().revisions_to(read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default())
+    });
     if let Err(error) = ledger.learn_epoch_under(Some(filed), &charters) {
         tracing::warn!(%error, "ignoring the saved charters");
     }
