@@ -9,6 +9,6 @@
 **The second form** (`d0bf8816`) gave up only the keys between the misplaced rows' neighbours and, if those rows were several, the keys that they state. Another independent test broke that too (`stray-block-loses-sound-range`).
 One bit turned a block's `key:` into `Key:` on each node, those keys fell in the first range, and all three gave up their sound copies of it.
 
-**Fix.** The salvage was taken out, so nothing is erased. The three nodes now exit again and again, and both scripts are expected to fail for that.
+**Fix.** The salvage was first taken out, and the three nodes then exited again and again. [Its third form](unsorted-table-stops-node.md) gives up no key that an altered row states.
 
-**Cost.** [The first bug](unsorted-table-stops-node.md) is open again.
+**Tests.** `a_block_of_altered_keys_loses_no_row_but_its_own`, `only_the_keys_between_a_strays_neighbours_are_lost`, and both scripts.

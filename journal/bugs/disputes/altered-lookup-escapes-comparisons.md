@@ -8,6 +8,6 @@
 
 **Cost.** A lookup for each row, in the background, in such comparisons and in images over old data. The routine comparisons still only scan, so this fault is found at the first read of the key, which gets the other copies' answer.
 
-**Not covered.** A key that exists only in the dense copy is in no scan, and so is not looked up. An altered key there also hides the true one, which is found and has the copy rebuilt, but the invented key stays until its table is merged. The other copies outvote it.
+**A key that exists only in the dense copy** is in no scan, and so was never looked up. A comparison now also reads each section's dense copy, which is a fifth of it at most, and takes a key that the section lacks for damage. The next start writes the table anew, and loses no row. `a_comparison_finds_a_key_that_is_only_in_the_copy_of_small_rows` failed before that.
 
 **Tests.** `a_row_that_is_wrong_only_for_lookups_is_found_and_repaired`, and the script `altered-balance-escapes-comparisons`.

@@ -1,8 +1,8 @@
 //! Opens a store, saving what can be saved of a damaged one.
 //!
-//! A damaged table is read forwards and backwards as far as it goes, and what lies between is lost. A lost
-//! row may have hidden an older one, so the lost span is emptied in every run, and reported. Nothing changes
-//! until one new manifest is written, so a crash during a salvage only repeats it.
+//! A damaged table is read forwards and backwards as far as it goes, and what lies between is lost. So are
+//! rows with [altered keys](strays). A lost row may have hidden an older one, so the lost span is emptied in every run,
+//! and reported. Nothing changes until one new manifest is written, so a crash during a salvage only repeats it.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,7 +13,8 @@ use countersign_types::{Bytes, Span};
 use super::manifest::{self, Listed, Manifest, SPACES, Version};
 use super::merge::Source;
 use super::run::RunWriter;
-use super::table::{Entry, Tables, file_name, suspect_mark};
+use super::strays;
+use super::table::{Entry, Facts, Probe, Tables, file_name, suspect_mark};
 use crate::aside;
 use crate::folder::is_damage;
 use crate::limits::*;
@@ -74,12 +75,18 @@ fn find_damaged(
     for facts in manifest.tables().rev() {
         verified_bytes += facts.file_bytes;
         let verify = is_suspect(facts.id) || verified_bytes <= VERIFY_BYTES_MAX;
-        if unless_damaged(if verify { tables.verify(facts) } else { tables.open(facts).map(drop) })?.is_none()
-        {
+        let checked = if verify { tables.verify(facts) } else { tables.open(facts).map(drop) };
+        let checked =
+            checked.and_then(|()| if is_suspect(facts.id) { inspect(tables, facts) } else { Ok(()) });
+        if unless_damaged(checked)?.is_none() {
             damaged.insert(facts.id);
         }
     }
     Ok(damaged)
+}
+
+fn inspect(tables: &Tables, facts: &Facts) -> io::Result<()> {
+    tables.thorough().scan(&tables.open(facts)?, Span::default(), false).try_for_each(|row| row.map(drop))
 }
 
 fn salvage(tables: &Tables, manifest: &mut Manifest, damaged: &BTreeSet<u64>) -> io::Result<()> {
@@ -117,9 +124,20 @@ fn rewrite(
             continue;
         }
         let (entries, gap) = read_around_damage(tables, &listed)?;
-        if let Some(gap) = gap {
+        // Its filters have the keys that its writer was given.
+        let table = unless_damaged(tables.open(&listed.facts))?;
+        let screen = table.and_then(|table| {
+            table.hold(tables.read_sieve(&table, 1).ok());
+            table.screen()
+        });
+        let (entries, gaps) = strays::sort_out(entries, |key| {
+            let probe = Probe::new(key);
+            screen.as_ref().is_none_or(|it| it.passes(it.line(&probe), &probe))
+        });
+        if gap.is_some() || !gaps.is_empty() {
             aside::keep(&tables.folder, &file_name(listed.facts.id))?;
-            lost.extend(Some(gap).filter(|gap| !gap.is_empty()));
+            let gaps = gaps.iter().map(|gap| gap.intersection(&listed.span())).chain(gap);
+            lost.extend(gaps.filter(|gap| !gap.is_empty()));
         }
         let mut writer = RunWriter::new(tables, listed.facts.space, u64::MAX);
         writer.sweep = listed.facts.sweep();

@@ -175,11 +175,88 @@ fn damage_that_compaction_finds_is_reported_and_salvaged() {
     assert!(!open_store(dir.path()).take_damage().is_empty());
 }
 
+/// Alters the first key of one of a plain table's blocks of rows, under a valid checksum. Returns the true key.
+fn alter_first_key(
+    table: &Path,
+    choose: impl FnOnce(&mut Vec<std::ops::Range<usize>>) -> std::ops::Range<usize>,
+    altered: &[u8; 10],
+) -> Bytes {
+    let (mut bytes, mut blocks, mut end) = (fs::read(table).unwrap(), Vec::new(), 0);
+    while end < bytes.len() && bytes[end + 12..].starts_with(&[0, 10]) {
+        let start = end;
+        end += 12 + u32::from_le_bytes(bytes[start + 4..][..4].try_into().unwrap()) as usize;
+        blocks.push(start..end);
+    }
+    let block = choose(&mut blocks);
+    let block_bytes = &mut bytes[block.clone()];
+    let at = block_bytes.windows(4).position(|it| it == b"key-").unwrap();
+    let true_key = Bytes::copy_from_slice(&block_bytes[at..at + 10]);
+    block_bytes[at..at + 10].copy_from_slice(altered);
+    let id: u32 = table.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    let mut sum = crc32fast::Hasher::new_with_initial(id.rotate_left(24) ^ block.start as u32);
+    sum.update(&block_bytes[4..]);
+    block_bytes[..4].copy_from_slice(&sum.finalize().to_le_bytes());
+    fs::write(table, bytes).unwrap();
+    true_key
+}
+
+/// Every other row is small.
+fn balances_among_records(dir: &Path) -> BTreeMap<Bytes, Bytes> {
+    let (mut store, random) = (open_plain(dir), &mut seeded(0));
+    for number in 0..ROWS {
+        store.put(Space::Data, key(number), Some(noise(random, [8, 300][number as usize % 2]).into()));
+    }
+    checkpoint(&mut store);
+    contents(&mut store, Space::Data).unwrap()
+}
+
+fn open_plain(dir: &Path) -> DirStore {
+    open_node(dir, Options::default(), Arc::new(|| ())).unwrap().1
+}
+
+fn comparison_meets_damage(dir: &Path) -> bool {
+    let mut store = open_plain(dir);
+    store.spawn_read(
+        countersign_types::disk::Queue::Comparison,
+        Box::new(|rows| Box::new(matches!(contents(rows, Space::Data), Err(DiskError::Damaged(_))))),
+    );
+    job_result(&mut store)
+}
+
+#[test]
+fn a_block_of_altered_keys_loses_no_row_but_its_own() {
+    let original = tempfile::tempdir().unwrap();
+    let rows = balances_among_records(original.path());
+    for (block, altered) in
+        [(1, b"Key-000000"), (50, b"key-000000"), (50, b"key-002000"), (50, b"zey-000000")]
+    {
+        let dir = copy_of(original.path());
+        let true_key = alter_first_key(&data_tables(dir.path())[0], |all| all.swap_remove(block), altered);
+        assert!(comparison_meets_damage(dir.path()));
+        assert!(!comparison_meets_damage(dir.path()));
+        let mut store = open_plain(dir.path());
+        let (lost, mut kept) = (store.take_damage(), rows.clone());
+        let gone = Vec::from_iter(kept.extract_if(.., |key, _| lost.iter().any(|(_, it)| it.contains(key))));
+        assert!(gone[0].0 == true_key && gone.len() < 30, "{lost:?}");
+        assert!(contents(&mut store, Space::Data) == Ok(kept), "{lost:?}");
+    }
+}
+
+#[test]
+fn a_comparison_finds_a_key_that_is_only_in_the_copy_of_small_rows() {
+    let dir = tempfile::tempdir().unwrap();
+    let rows = balances_among_records(dir.path());
+    alter_first_key(&data_tables(dir.path())[0], |blocks| blocks.pop().unwrap(), b"key-00299x");
+    assert!(comparison_meets_damage(dir.path()));
+    let mut store = open_plain(dir.path());
+    assert_eq!((store.take_damage(), store.get(Space::Data, b"key-00299x")), (vec![], Ok(None)));
+    assert!(rows.into_iter().all(|(key, value)| store.get(Space::Data, &key) == Ok(Some(value))));
+}
+
 /// Earlier releases wrote such a table when a key was altered in memory.
 #[test]
-#[should_panic(expected = "rows are out of order")]
-fn known_issue_a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
-    for altered in [b"key-000010", b"key-000399", b"key-000401", b"key-000402", b"key-002000"] {
+fn a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() {
+    let check = |altered| {
         let dir = tempfile::tempdir().unwrap();
         let open = || open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1;
         let mut store = open();
@@ -190,22 +267,7 @@ fn known_issue_a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() 
         checkpoint(&mut store);
         drop(store);
 
-        // The first key of a block is stored whole.
-        let table = &data_tables(dir.path())[0];
-        let (mut bytes, mut block) = (fs::read(table).unwrap(), 0..0);
-        for _ in 0..100 {
-            let length = u32::from_le_bytes(bytes[block.end + 4..][..4].try_into().unwrap());
-            block = block.end..block.end + 12 + length as usize;
-        }
-        let block_bytes = &mut bytes[block.clone()];
-        let at = block_bytes.windows(4).position(|it| it == b"key-").unwrap();
-        let true_key = Bytes::copy_from_slice(&block_bytes[at..at + 10]);
-        block_bytes[at..at + 10].copy_from_slice(altered);
-        let id: u32 = table.file_stem().unwrap().to_str().unwrap().parse().unwrap();
-        let mut sum = crc32fast::Hasher::new_with_initial(id.rotate_left(24) ^ block.start as u32);
-        sum.update(&block_bytes[4..]);
-        block_bytes[..4].copy_from_slice(&sum.finalize().to_le_bytes());
-        fs::write(table, bytes).unwrap();
+        let true_key = alter_first_key(&data_tables(dir.path())[0], |blocks| blocks.swap_remove(99), altered);
 
         let mut store = open();
         assert_eq!(store.take_damage(), []);
@@ -225,7 +287,10 @@ fn known_issue_a_table_that_is_out_of_order_under_valid_checksums_is_salvaged() 
         assert!(kept.len() as u64 > ROWS - 20, "{lost:?}");
         assert!(contents(&mut store, Space::Data) == Ok(kept), "{lost:?}");
         assert_eq!(store.get(Space::Meta, &key(0)), Ok(Some(key(0))));
-    }
+    };
+    // Each waits a minute for its merge.
+    let keys = [b"key-000010", b"key-000399", b"key-000401", b"key-000402", b"key-002000"];
+    thread::scope(|scope| keys.into_iter().for_each(|altered| _ = scope.spawn(move || check(altered))));
 }
 
 #[test]

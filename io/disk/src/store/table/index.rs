@@ -74,6 +74,10 @@ impl<Place: Clone> Index<Place> {
         low
     }
 
+    pub fn is_sorted(&self) -> bool {
+        self.suffix_ends.windows(2).map(|ends| &self.suffixes[ends[0] as usize..ends[1] as usize]).is_sorted()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.prefix.len() + self.suffixes.len() + size_of_val(&*self.suffix_ends) + size_of_val(&*self.places)
     }

@@ -29,7 +29,7 @@ impl<'a> Lent<'a> {
             return Peeked::new(tables.scan(table, span, reverse)).map(Self::Copied);
         };
         let (start, is_cut_short) = (span.start.clone(), !span.ends_after(&table.facts.last));
-        let scan = Box::new(tables.reading(table).blocks(sections, span, false));
+        let scan = Box::new(tables.reading(table).blocks((sections, &table.smalls), span, false));
         let mut rows = Self::Blocks { scan, cursor: Cursor::new(Default::default()), is_cut_short };
         rows.advance()?;
         while rows.key().is_some_and(|key| *key < *start) {

@@ -13,6 +13,7 @@ mod block;
 mod builder;
 mod filter;
 mod index;
+mod inspection;
 mod lent;
 mod output;
 mod reading;
@@ -286,6 +287,7 @@ pub struct Tables {
     taken_bytes: Arc<AtomicU64>,
     pub absences: Arc<absences::Absences>,
     fills_cache: bool,
+    checks_small_rows: bool,
     pub may_wait: bool,
     minds_warmth: bool,
 }
@@ -308,14 +310,20 @@ impl Tables {
             // The two fill in turn, as tables are rewritten.
             released: Arc::new(released::Caches::new(cache_bytes / 4)),
             fills_cache: true,
+            checks_small_rows: false,
             may_wait: true,
             minds_warmth: true,
         })
     }
 
-    /// For reading each block once, without pushing out those that clients use.
+    /// For reading each block once, without pushing out those that clients use. It [inspects](inspection) them.
     pub fn uncached(&self) -> Self {
         Self { fills_cache: false, ..self.clone() }
+    }
+
+    /// The same, and its scans check the copies of [small] rows too.
+    pub fn thorough(&self) -> Self {
+        Self { checks_small_rows: true, ..self.uncached() }
     }
 
     /// For the event loop. A read that would wait for the disk fails with [`ErrorKind::WouldBlock`].
@@ -544,9 +552,9 @@ impl Tables {
     /// The span must not be empty.
     pub fn scan<'a>(&'a self, table: &'a Table, span: Span, reverse: bool) -> Source<'a> {
         let entries = match &table.reader {
-            Reader::Current(sections) => self.reading(table).scan(sections, span, reverse),
+            Reader::Current(sections) => self.reading(table).scan((sections, &table.smalls), span, reverse),
             Reader::Released(_) if !self.may_wait => Box::new(iter::once(Err(ErrorKind::WouldBlock.into()))),
-            Reader::Released(file) => file.scan(&table.facts, &span, reverse),
+            Reader::Released(file) => inspection::in_order(file.scan(&table.facts, &span, reverse), reverse),
         };
         Box::new(entries.map(|entry| entry.map_err(|error| self.suspect(table.facts.id, error))))
     }
@@ -554,7 +562,7 @@ impl Tables {
     /// Reads the block with which a scan would begin, and keeps it in the cache. The scan meets any error itself.
     pub fn ask_for_first_block(&self, table: &Table, span: Span, reverse: bool) {
         if let Reader::Current(sections) = &table.reader {
-            _ = self.reading(table).blocks(sections, span, reverse).next_contents();
+            _ = self.reading(table).blocks((sections, &table.smalls), span, reverse).next_contents();
         }
     }
 

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::super::merge::Source;
 use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
+use super::inspection::{Inspection, disorder};
 use super::warmth::Warmth;
 use super::{Entry, Facts, Tables, file_name};
 use crate::encryption::Cipher;
@@ -245,12 +246,12 @@ impl<'a> Reading<'a> {
     }
 
     /// The span must not be empty.
-    pub fn scan(self, sections: &'a Index<Section>, span: Span, reverse: bool) -> Source<'a> {
-        let mut scan = self.blocks(sections, span, reverse);
+    pub fn scan(self, layout: Layout<'a>, span: Span, reverse: bool) -> Source<'a> {
+        let mut scan = self.blocks(layout, span, reverse);
         rows_of(move || scan.next_block())
     }
 
-    pub fn blocks(self, sections: &'a Index<Section>, span: Span, reverse: bool) -> Scan<'a> {
+    pub fn blocks(self, layout @ (sections, _): Layout<'a>, span: Span, reverse: bool) -> Scan<'a> {
         let last = span.end.as_ref().map_or(sections.places.len() - 1, |end| sections.find(end));
         let sections = &sections.places[sections.find(&span.start)..=last];
         Scan {
@@ -258,10 +259,23 @@ impl<'a> Reading<'a> {
             span,
             reverse,
             sections,
+            layout,
+            inspection: None,
             edges: Vec::new(),
             read_bytes: if self.tables.fills_cache { 0 } else { READ_AHEAD_BYTES / 16 },
             unread: Vec::new(),
         }
+    }
+
+    fn sorted_keys(self, section: Section) -> io::Result<Vec<Bytes>> {
+        let blocks = self.blocks_of(section)?;
+        let (all, mut keys) = (self.read(blocks.places[0]..section.rows_end)?, Vec::new());
+        for &at in &blocks.places {
+            let (contents, _) = self.unpack(all.slice((at - blocks.places[0]) as usize..), at)?;
+            keys.extend(decode(contents, &Span::default())?.into_iter().map(|row| row.key));
+        }
+        keys.sort();
+        Ok(keys)
     }
 
     fn whole_file(self) -> io::Result<ByteView> {
@@ -336,7 +350,12 @@ fn decode(contents: ByteView, span: &Span) -> io::Result<Vec<Entry>> {
     Ok(rows)
 }
 
+/// A table's sections, and their copies of small rows.
+type Layout<'a> = (&'a Index<Section>, &'a [Option<Section>]);
+
 pub struct Scan<'a> {
+    layout: Layout<'a>,
+    inspection: Option<Inspection<'a>>,
     reading: Reading<'a>,
     pub span: Span,
     reverse: bool,
@@ -349,7 +368,7 @@ pub struct Scan<'a> {
     unread: Vec<(u32, ByteView)>,
 }
 
-impl Scan<'_> {
+impl<'a> Scan<'a> {
     pub fn next_contents(&mut self) -> io::Result<Option<ByteView>> {
         let Reading { tables, id, .. } = self.reading;
         let mut is_alone = false;
@@ -366,6 +385,9 @@ impl Scan<'_> {
         }
         let Some((offset, block)) = self.unread.pop() else { return Ok(None) };
         let (contents, _) = self.reading.unpack(block, offset)?;
+        if let Some(inspection) = &self.inspection {
+            inspection.check(offset, contents.clone())?;
+        }
         // One of several would keep the others alive, and belongs to a long listing.
         if is_alone && tables.fills_cache {
             tables.caches.rows.insert((id, offset), Cached::Plain(contents.clone()));
@@ -400,6 +422,9 @@ impl Scan<'_> {
             if self.reverse { self.sections.split_off_last() } else { self.sections.split_off_first() };
         let Some(&section) = next else { return Ok(false) };
         let blocks = self.reading.blocks_of(section)?;
+        if !self.reading.tables.fills_cache {
+            self.inspection = Some(self.inspect(section, blocks.clone())?);
+        }
         let last = self.span.end.as_ref().map_or(blocks.places.len() - 1, |end| blocks.find_cold(end));
         self.edges = blocks.places[blocks.find(&self.span.start)..=last].to_vec();
         self.edges.push(blocks.places.get(last + 1).copied().unwrap_or(section.rows_end));
@@ -407,6 +432,20 @@ impl Scan<'_> {
             self.edges.reverse();
         }
         Ok(true)
+    }
+
+    fn inspect(&self, section: Section, blocks: Arc<Index<u32>>) -> io::Result<Inspection<'a>> {
+        let (sections, smalls) = self.layout;
+        if !sections.is_sorted() || !blocks.is_sorted() {
+            return Err(disorder());
+        }
+        let small_keys = match smalls
+            .get(sections.places.partition_point(|it| it.rows_end < section.rows_end))
+        {
+            Some(&Some(small)) if self.reading.tables.checks_small_rows => self.reading.sorted_keys(small)?,
+            _ => Vec::new(),
+        };
+        Ok(Inspection { sections, section, blocks, small_keys })
     }
 
     fn read_ahead(&mut self) -> io::Result<()> {
