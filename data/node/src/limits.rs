@@ -387,7 +387,9 @@ pub const OWING_MS: Millis = 5000;
 pub const FRUITLESS_TERMS: u64 = 16;
 /// A preview keeps a link whenever its entries weigh this much, since its copy must hold them all before it applies any.
 pub const PREVIEW_LINK_BYTES: usize = 256 << 10;
-/// So many take 6 MiB, and cover over 2 GiB of usual entries. A liar could send more without end.
+/// A preview's links take as much memory as the logs, within these counts. The most take 6 MiB, and cover over 2 GiB of
+/// usual entries.
+pub const MIN_PREVIEW_LINKS: usize = 64;
 pub const MAX_PREVIEW_LINKS: usize = 128 << 10;
 
 // Walks through a range

@@ -162,7 +162,7 @@ impl CatchUp {
                 && !copy.has_unapplied()
                 && copy.raft.lacked().any(|(seat, _)| !gives(seat) || env.now() - since >= PULL_AGAIN_MS)
             {
-                self.preview = Preview::begin(&copy.raft);
+                self.preview = Preview::begin(&copy.raft, env);
             }
             (self.refusals, self.declined) = (0, Some((since, env.now())));
             self.sources.rotate_left(1);

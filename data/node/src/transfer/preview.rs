@@ -3,7 +3,7 @@
 //! The creditor may have died since it named the last entry that it had passed. The copy may apply nothing before its own
 //! log leads to the same hash, and has no room to hold all the entries until then. So it fetches them twice. The first
 //! time it only hashes them, and keeps a link now and then. If they do lead to the creditor's, each of those links is as
-//! good as the creditor's word.
+//! good as the creditor's word. It keeps only the first so many, and once it has used those it previews the rest again.
 
 use std::collections::VecDeque;
 
@@ -13,7 +13,7 @@ use countersign_types::order::Seat;
 use crate::action::Actions;
 use crate::burden;
 use crate::env::Env;
-use crate::limits::{MAX_PREVIEW_LINKS, PREVIEW_LINK_BYTES};
+use crate::limits::{MAX_PREVIEW_LINKS, MIN_PREVIEW_LINKS, PREVIEW_LINK_BYTES};
 use crate::range::payload::Payload;
 use crate::range::state::Verified;
 
@@ -21,17 +21,20 @@ pub struct Preview {
     /// It has hashed the entries through this one, and this weight of them since the last of the links.
     end: (Link, usize),
     links: VecDeque<Link>,
+    most_links: usize,
     /// The creditors whose claims it has yet to come to.
     sought: Vec<(Seat, Link)>,
     reached: Vec<(Seat, Link)>,
 }
 
 impl Preview {
-    pub fn begin(raft: &Raft<Verified>) -> Option<Self> {
+    pub fn begin(raft: &Raft<Verified>, env: &Env) -> Option<Self> {
         let first = raft.log().link_at(raft.heard_commit())?;
         Some(Self {
             end: (first, 0),
             links: [first].into(),
+            most_links: (env.options.log_bytes / size_of::<Link>())
+                .clamp(MIN_PREVIEW_LINKS, MAX_PREVIEW_LINKS),
             sought: raft.lacked().collect(),
             reached: Vec::new(),
         })
@@ -40,8 +43,7 @@ impl Preview {
     /// The index after which it needs entries, if it needs more.
     pub fn wants_after(&self) -> Option<Index> {
         let is_ahead = |(_, link): &(Seat, Link)| link.at.index > self.end.0.at.index;
-        (self.sought.iter().any(is_ahead) && self.links.len() < MAX_PREVIEW_LINKS)
-            .then_some(self.end.0.at.index)
+        self.sought.iter().any(is_ahead).then_some(self.end.0.at.index)
     }
 
     /// Returns whether the slice has the next entry.
@@ -58,7 +60,7 @@ impl Preview {
             let weigh = |(payload, _)| burden::weight_and_work(&payload, encoded.len()).0;
             bytes += Payload::read(entry.payload, most_bytes).map_or(PREVIEW_LINK_BYTES, weigh);
             if bytes >= PREVIEW_LINK_BYTES {
-                self.links.push_back(link);
+                self.links.extend((self.links.len() < self.most_links).then_some(link));
                 bytes = 0;
             }
             self.end = (link, bytes);
