@@ -49,19 +49,21 @@ fn a_lying_leader_cannot_serve_an_old_value() {
     assert_ne!(cluster.await_result(0), found("old"), "a read missed an acknowledged write");
 }
 
-/// The leader gives one follower two writes in the other order, so the comparison finds that one in the minority.
-#[test]
-fn a_lying_leader_cannot_have_an_honest_copy_rebuilt() {
-    let mut cluster = Cluster::new(3, 1);
-    let [leader, honest, _] = cluster.voters();
-    cluster.write("a");
-    cluster.run(200);
+/// The leader gives one follower two writes in the other order. Returns the entry before them.
+fn reorder_two_writes(
+    cluster: &mut Cluster,
+    [leader, honest]: [ProcessId; 2],
+    is_cut: impl Fn(&Sent) -> bool + 'static,
+    are_committed: bool,
+) -> Position {
     let after = cluster.copy(honest, FIRST).unwrap().last;
-    cluster.lose(move |sent| is_between_copies(sent, leader, honest));
+    cluster.lose(move |sent| is_between_copies(sent, leader, honest) || is_cut(sent));
+    cluster.lost.clear();
     for router in 0..2 {
         cluster.submit(router, Op::Set { key: bytes("k"), value: bytes(&router.to_string()) });
         cluster.deliver_all();
     }
+    cluster.lost.retain(|sent| is_between_copies(sent, leader, honest));
     let mut lie = cluster.lost[0].clone();
     let mut slices = cluster.lost.iter().flat_map(bodies).filter_map(|body| match body {
         Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) => Some(slice),
@@ -74,10 +76,42 @@ fn a_lying_leader_cannot_have_an_honest_copy_rebuilt() {
     entries.reverse();
     let place = |(index, entry): (_, Entry)| Entry::new(Position { index, ..after }, entry.payload);
     slice.entries = (after.index + 1..).zip(entries).map(place).collect();
+    slice.commit = if are_committed { after.index + 2 } else { slice.commit };
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut lie.message else { unreachable!() };
     let body = Body::Raft(RaftMessage::Append(slice));
     *notes = notes.iter().take(1).map(|note| Note { body: body.clone(), ..note }).collect();
     cluster.deliver_again(&[lie]);
+    after
+}
+
+#[test]
+#[should_panic(expected = "an honest copy has applied another order")]
+fn known_issue_a_lying_leader_spoils_no_copy_that_is_cut_off_from_its_peer_and_from_approvers() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, honest, other] = cluster.voters();
+    cluster.write("a");
+    let far = [&cluster.with_role(Role::Approver)[..], &[other]].concat();
+    let is_cut = move |sent: &Sent| sent.touches(honest) && far.iter().any(|&id| sent.touches(id));
+    cluster.lose(is_cut.clone());
+    cluster.run(8_000);
+    cluster.write("b");
+    cluster.run(200);
+    reorder_two_writes(&mut cluster, [leader, honest], is_cut, true);
+    cluster.run(5_000);
+    let [own, true_one] =
+        [honest, other].map(|node| cluster.disk(node).contents(Space::Data).remove(&b"k"[..]));
+    assert!(true_one.is_some());
+    assert!(own.is_none() || own == true_one, "an honest copy has applied another order");
+}
+
+/// The comparison would find that follower in the minority.
+#[test]
+fn a_lying_leader_cannot_have_an_honest_copy_rebuilt() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, honest, _] = cluster.voters();
+    cluster.write("a");
+    cluster.run(200);
+    let after = reorder_two_writes(&mut cluster, [leader, honest], |_| false, false);
     cluster.heal();
 
     let value = |cluster: &Cluster| cluster.disk(honest).contents(Space::Data).remove(&b"k"[..]);

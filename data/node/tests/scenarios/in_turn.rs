@@ -18,6 +18,12 @@ fn each_cast() -> impl Iterator<Item = (Cluster, [ProcessId; 3])> {
     })
 }
 
+/// The next write then takes no time, so no approver sees the liar's disk grow.
+fn go_on_without(cluster: &mut Cluster, node: ProcessId) {
+    cluster.crash(node);
+    cluster.write("c");
+}
+
 #[track_caller]
 fn assert_is_not_gone(cluster: &mut Cluster, key: &str) {
     cluster.run(20_000);
@@ -33,6 +39,19 @@ fn assert_returns_with(cluster: &mut Cluster, [liar, holder]: [ProcessId; 2]) {
     cluster.start(holder);
     cluster.run(20_000);
     cluster.assert_holds("a");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_liar_loses_no_write_when_its_peers_fail_in_turn() {
+    for (mut cluster, [liar, second, third]) in each_cast() {
+        go_on_without(&mut cluster, third);
+        deny_a_write(&mut cluster, liar, |cluster| {
+            cluster.crash(second);
+            cluster.start(third);
+        });
+        assert_is_not_gone(&mut cluster, "a");
+    }
 }
 
 #[test]
@@ -108,5 +127,46 @@ fn known_issue_a_crash_forgets_no_write_that_the_copy_had_promised_before_its_sy
             cluster.start(third);
         });
         assert_is_not_gone(&mut cluster, "a");
+    }
+}
+
+/// No honest disk need have the write afterwards. If none has, the range must stop and say so.
+#[track_caller]
+fn lose_the_disk_of(
+    cluster: &mut Cluster,
+    [liar, second, third]: [ProcessId; 3],
+    meanwhile: impl FnOnce(&mut Cluster),
+) {
+    deny_a_write(cluster, liar, |cluster| {
+        cluster.lose_power(second);
+        cluster.disk(second).wipe();
+        meanwhile(cluster);
+        cluster.start(second);
+    });
+    assert_is_not_gone(cluster, "a");
+    cluster.submit(0, Op::Get { key: bytes("a") });
+    let is_served = cluster.await_result(0).is_ok();
+    let says_so = [second, third].iter().any(|&node| cluster.node(node).unwrap().owing().is_some());
+    assert!(is_served || says_so, "the range does not say that it waits:\n{}", cluster.describe());
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_was_out_for() {
+    for (mut cluster, cast @ [.., third]) in each_cast() {
+        go_on_without(&mut cluster, third);
+        lose_the_disk_of(&mut cluster, cast, |cluster| cluster.start(third));
+    }
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_noted_before_it_restarted() {
+    for (mut cluster, cast @ [.., third]) in each_cast().take(2) {
+        cluster.lose(move |sent| sent.to == third && has_entries(sent));
+        lose_the_disk_of(&mut cluster, cast, |cluster| {
+            cluster.heal();
+            cluster.restart(third);
+        });
     }
 }

@@ -12,7 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, EARLY_SEEDS, Event, STUCK};
+use range::{Cast, EARLY_SEEDS, Event, LOST_SEEDS, STUCK};
 
 /// Three voters stay stopped in these, after both honest copies have restarted.
 const STUCK_SEEDS: [u64; 2] = [4_294_971_492, 4_294_972_717];
@@ -111,4 +111,10 @@ fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
     for seed in STUCK_SEEDS {
         outcome(Cast::Three, seed, &range::plan(seed), false).unwrap();
     }
+}
+
+#[test]
+#[should_panic(expected = "no honest copy holds an answered write")]
+fn known_issue_a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost() {
+    outcome(Cast::Move, LOST_SEEDS + 5_919, &range::plan(5_919), false).unwrap();
 }

@@ -60,6 +60,8 @@ pub struct View {
     revoked: Option<ProcessId>,
     seated: Option<Seat>,
     sends_early: bool,
+    /// Approvers have lost each node that is out.
+    are_lost: bool,
 }
 
 impl Environment for View {
@@ -84,7 +86,7 @@ impl Environment for View {
     }
 
     fn is_lost(&self, node: ProcessId) -> bool {
-        self.revoked == Some(node)
+        self.revoked == Some(node) || self.are_lost
     }
 
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
@@ -171,8 +173,10 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 
 /// Returns how many entries were answered before the liar was revoked.
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
+    let (are_lost, seed) = (seed >= LOST_SEEDS, seed % LOST_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
     range.copies.iter_mut().for_each(|copy| copy.view.sends_early = seed >= EARLY_SEEDS);
+    range.copies.iter_mut().for_each(|copy| copy.view.are_lost = are_lost);
     range.is_traced = is_traced;
     for &(event, details) in events {
         range.random = Random::seed_from_u64(details);
@@ -202,6 +206,7 @@ impl Range {
                 revoked: None,
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
+                are_lost: false,
             };
             let (member, unsynced, unmet) = (Member::start(me, disk.clone()), Vec::new(), Vec::new());
             Copy { member, view, durable: disk, unsynced, unmet, wants_image: false, is_gone: false }
@@ -585,3 +590,5 @@ impl Range {
 
 /// From this seed on, leaders send entries early.
 pub const EARLY_SEEDS: u64 = 1 << 32;
+/// From this one on they repeat, but a learner too goes on without a voter that is out.
+pub const LOST_SEEDS: u64 = 4 << 32;
