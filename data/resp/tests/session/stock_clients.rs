@@ -177,7 +177,7 @@ fn a_login_that_ends_gets_plain_noauth_only_once_its_client_has_paused() {
         world.run_commands();
         assert_none_is_resent(&mut world);
     }
-    world.wait_until(6_000);
+    world.wait_until(4_500 + countersign_resp::HUNG_CLIENT_MS);
     world.script("INCR a => -NOAUTH Authentication required.");
 }
 
