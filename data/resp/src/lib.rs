@@ -48,7 +48,7 @@ pub use counts::CommandCount;
 pub use dependencies::Replied;
 pub use info::Info;
 pub use lanes::{Flight, Outcome, Ticket};
-pub use limits::{ANSWER_WITHIN_MS, HUNG_CLIENT_MS, SMALL_RESULT_BYTES};
+pub use limits::{ANSWER_WITHIN_MS, HUNG_CLIENT_MS, ONE_PIECE_BYTES, SMALL_RESULT_BYTES};
 pub use purgers::Purgers;
 pub use service::Service;
 pub use session::{Admission, Session};

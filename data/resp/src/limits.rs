@@ -12,10 +12,11 @@ pub const ANSWER_WITHIN_MS: Millis = 3_750;
 pub(crate) const MAX_LAG_MS: Millis = 500;
 /// go-redis up to 9.21 resends after 3 s, so its requests have this much less time.
 pub(crate) const EARLIER_FOR_OLD_GO_REDIS_MS: Millis = 1_250;
-/// A client that has all its replies and sends nothing for this long is not in the middle of a pipeline.
+/// A client that has all its replies and sends nothing for this long is taken to be between two pipelines, if it has never
+/// written. A mistake then costs only a repeated read.
 pub(crate) const PAUSE_MS: Millis = 1_000;
-/// That holds for a pipeline below this size, which leaves its client in one write and one packet.
-pub(crate) const ONE_PIECE_BYTES: usize = 1 << 10;
+/// A pipeline below this size leaves its client in one write and one packet. But so may the first piece of a long one.
+pub const ONE_PIECE_BYTES: usize = 1 << 10;
 /// A client that moves no byte for this long hangs. That is twice the time after which stock clients give up.
 pub const HUNG_CLIENT_MS: Millis = 10_000;
 /// A pipeline of up to this size is no bulk load, so its wait for a slow access log counts toward its time.

@@ -21,6 +21,9 @@ pub(crate) const STOP_WITHIN_MS: Millis = 300_000;
 pub(crate) const HURRIED_STOP_WITHIN_MS: Millis = 5_000;
 /// The rest of a pipeline is served for this long after a stop has begun, which leaves it time to be answered. Then it is refused.
 pub(crate) const SERVE_WHILE_STOPPING_MS: Millis = 1_000;
+/// A short request that may be a stopping connection's last waits this long before it runs. By then a client with a timeout of
+/// up to 3 s has hung up, and little of the time is left for which a reply is kept back.
+pub(crate) const DEFER_WHILE_STOPPING_MS: Millis = 3_050;
 /// After a restart, every client's pool dials at once.
 pub(crate) const BACKLOG: i32 = 4096;
 /// Finds clients whose machines went away without closing.

@@ -39,6 +39,7 @@ pub struct Stream {
     /// The other end has finished, so no further event will announce the end of the stream.
     hung_up: bool,
     has_written: bool,
+    has_finished: bool,
 }
 
 impl Stream {
@@ -67,6 +68,7 @@ impl Stream {
             writable: true,
             hung_up: false,
             has_written: false,
+            has_finished: false,
         }
     }
 
@@ -104,7 +106,19 @@ impl Stream {
         Ok(self.received_bytes + waiting)
     }
 
-    /// How many of those have had their plain text passed on.
+    /// How many of the bytes that the socket has taken have yet to reach the other end, and still may.
+    #[expect(unsafe_code, reason = "neither rustix nor socket2 wraps this call")]
+    pub fn unacknowledged_bytes(&self) -> usize {
+        use rustix::ioctl::{Getter, Opcode, ioctl};
+        // SAFETY: on a socket this request only writes one `int`.
+        let queued =
+            unsafe { ioctl(&self.socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) };
+        // The count outlasts a reset. The end of the stream counts as a byte.
+        let queued = queued.ok().filter(|_| self.socket.peer_addr().is_ok());
+        (queued.unwrap_or(0) as usize).saturating_sub(self.has_finished.into())
+    }
+
+    /// How many of the bytes that have arrived have had their plain text passed on.
     pub fn delivered_bytes(&self) -> u64 {
         self.received_bytes - self.unread.len() as u64
     }
@@ -208,6 +222,7 @@ impl Stream {
             let length = tls.encrypt(&mut std::mem::take(&mut self.unread), None, &mut notice)?;
             self.write_some(&notice[..length])?;
         }
+        self.has_finished = true;
         Ok(self.socket.shutdown(Shutdown::Write)?)
     }
 }

@@ -251,24 +251,33 @@ impl Session {
         self.is_idle() && !self.parser.is_midway() && !self.pace.has_backlog
     }
 
-    /// Whether its client is surely not in the middle of a pipeline.
+    /// Whether its client is surely not in the middle of a pipeline that has made a write.
     pub fn has_paused(&self, now_ms: Millis) -> bool {
-        let pause_ms = if self.pace.pipeline_bytes < ONE_PIECE_BYTES { PAUSE_MS } else { HUNG_CLIENT_MS };
+        let pause_ms = if self.may_have_written() { HUNG_CLIENT_MS } else { PAUSE_MS };
         self.is_at_rest() && now_ms >= self.pace.read_ms + pause_ms
     }
 
     /// Whether the rest of a pipeline may yet come, though its input has stalled. Between two requests that looks the same as
-    /// its end, so a long pipeline gets all the time that its last reply can wait. That is unknown if its client times
+    /// its end, so a pipeline gets all the time that its last reply can wait. That is unknown if its client times
     /// it whole, since it may have begun at any earlier request.
     pub fn may_go_on(&self, now_ms: Millis) -> bool {
         match self.parser.is_midway() {
             true => now_ms < self.pace.read_ms + HUNG_CLIENT_MS,
             false => {
-                self.pace.pipeline_bytes >= ONE_PIECE_BYTES
+                (self.may_have_written() || !self.looks_whole())
                     && !self.login.library.times_whole_pipelines()
                     && !self.is_too_late(self.pace.newest_ms, now_ms)
             }
         }
+    }
+
+    /// Whether what has come is so short that it is nearly always a whole pipeline.
+    pub fn looks_whole(&self) -> bool {
+        !self.parser.is_midway() && self.pace.pipeline_bytes < ONE_PIECE_BYTES
+    }
+
+    fn may_have_written(&self) -> bool {
+        self.pace.has_written || !self.is_answered()
     }
 
     /// Whether its client may send more before it has read the reply to a write.

@@ -14,6 +14,7 @@ use crate::gauges::Counts;
 use crate::limits::{
     HANDSHAKE_BYTES, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS, STALLED_INPUT_MS, WRITES_PER_VISIT,
 };
+use stopping::LastByte;
 use waits::Waits;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,13 +50,17 @@ pub struct Connection {
     trusted_ms: Millis,
     written_ms: Millis,
     read_ms: Millis,
+    /// What its socket had yet to deliver at the last tick, and when that last shrank.
+    unacknowledged_bytes: usize,
+    fetched_ms: Millis,
     /// Since when the session has refused everything, and whether its replies were held back at the last visit.
     refusing_ms: Option<Millis>,
     holds_replies: bool,
     waits: Waits,
     /// When it was told to [stop](Connection::stop).
     stopping_ms: Option<Millis>,
-    /// Whether it is to close soon after its replies have left, though its client may not have read them.
+    last_byte: LastByte,
+    /// Whether it is to close soon after its replies have arrived, though its client may not have read them.
     pub is_hurried: bool,
 }
 
@@ -72,19 +77,21 @@ impl Connection {
             trusted_ms: now_ms,
             written_ms: now_ms,
             read_ms: now_ms,
+            unacknowledged_bytes: 0,
+            fetched_ms: now_ms,
             refusing_ms: None,
             holds_replies: false,
             waits: Waits::default(),
             stopping_ms: None,
+            last_byte: LastByte::Kept,
             is_hurried: false,
         }
     }
 
     pub fn can_read(&self) -> bool {
         match self.phase {
-            Phase::Open => self.has_input() && self.session.wanted_bytes() > 0,
-            Phase::Lingering { .. } => self.stream.is_readable(),
-            Phase::Finishing => self.stream.is_readable() && !self.has_ended,
+            Phase::Open => self.takes_input() && self.has_input() && self.session.wanted_bytes() > 0,
+            Phase::Finishing | Phase::Lingering { .. } => self.stream.is_readable() && !self.has_ended,
             Phase::Closed => false,
         }
     }
@@ -109,8 +116,12 @@ impl Connection {
     /// Whether closing it would make no stock client repeat a write. Either its client has long since timed out or hangs,
     /// or it only reads, and is slow to fetch its replies or to finish what it has begun.
     pub fn may_be_evicted(&self, now_ms: Millis) -> bool {
-        let moved_ms = self.read_ms.max(self.written_ms);
-        now_ms >= self.session.reader_behind_since_ms().unwrap_or(moved_ms) + HUNG_CLIENT_MS
+        now_ms >= self.session.reader_behind_since_ms().unwrap_or(self.moved_ms()) + HUNG_CLIENT_MS
+    }
+
+    /// When its client last showed that it does not hang.
+    fn moved_ms(&self) -> Millis {
+        self.read_ms.max(self.written_ms).max(self.fetched_ms)
     }
 
     /// Whether it is between two pipelines.
@@ -178,7 +189,8 @@ impl Connection {
             self.read_ms = service.now_ms;
         }
         match (more, self.phase) {
-            (Err(_), _) | (Ok(false), Phase::Lingering { .. }) => self.phase = Phase::Closed,
+            (Err(_), _) => self.phase = Phase::Closed,
+            (Ok(false), Phase::Lingering { .. }) => self.linger(service.now_ms),
             // A user who is still writing has not read the last replies yet.
             (Ok(true), Phase::Lingering { .. }) if count > 0 && !self.is_stranger() => {
                 self.linger(service.now_ms)
@@ -233,6 +245,7 @@ impl Connection {
         self.session.handle_tick(service, now_ms);
         self.session.shrink();
         self.trusted_ms = self.session.trusted_ms().unwrap_or(self.trusted_ms);
+        self.note_fetching(now_ms);
         self.expire(counts, now_ms);
         self.is_closed()
             || busy

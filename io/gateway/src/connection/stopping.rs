@@ -4,12 +4,27 @@
 
 use std::collections::VecDeque;
 
-use countersign_resp::HUNG_CLIENT_MS;
+use countersign_resp::{HUNG_CLIENT_MS, ONE_PIECE_BYTES};
 use countersign_types::Millis;
 
 use super::{Connection, Phase};
 use crate::gauges::Counts;
-use crate::limits::{LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, STALLED_INPUT_MS, STOP_WITHIN_MS};
+use crate::limits::{
+    DEFER_WHILE_STOPPING_MS, LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, STALLED_INPUT_MS,
+    STOP_WITHIN_MS,
+};
+
+/// What a stop does with the last byte of the replies. `journal/decisions/ending-a-connection.md` has the reasons.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LastByte {
+    Kept,
+    /// The pipeline looked whole. What comes now is its rest or the next one, and waits unread since `input_ms`.
+    Given {
+        input_ms: Option<Millis>,
+    },
+    /// For as long as the pipeline may go on, however short it is.
+    KeptAgain,
+}
 
 impl Connection {
     /// A client that would resend its pipeline from the start is first read to the end of it.
@@ -33,7 +48,12 @@ impl Connection {
 
     /// Whether it is stopping, and has read all that has come of the last pipeline.
     fn may_have_all(&self) -> bool {
-        self.stopping_ms.is_some() && self.phase == Phase::Open && !self.has_input()
+        self.stopping_ms.is_some() && self.takes_input() && !self.has_input()
+    }
+
+    #[inline]
+    pub(super) fn takes_input(&self) -> bool {
+        self.phase == Phase::Open && !matches!(self.last_byte, LastByte::Given { .. })
     }
 
     /// What may be written now. A client begins its next pipeline once it has the last byte of this one's replies, so a stop
@@ -51,17 +71,61 @@ impl Connection {
     }
 
     pub(super) fn finish_after_pipeline(&mut self, now_ms: Millis) {
-        if self.may_have_all() && now_ms >= self.read_ms + STALLED_INPUT_MS && !self.session.may_go_on(now_ms)
-        {
+        if let (Phase::Open, LastByte::Given { input_ms }) = (self.phase, self.last_byte) {
+            return self.await_rest(input_ms, now_ms);
+        }
+        if !self.may_have_all() || now_ms < self.read_ms + STALLED_INPUT_MS {
+            return;
+        }
+        if !self.session.may_go_on(now_ms) || (self.is_hurried && self.session.looks_whole()) {
             self.finish();
+        } else if self.last_byte == LastByte::Kept && self.session.looks_whole() {
+            self.last_byte = LastByte::Given { input_ms: None };
         }
     }
 
-    /// A busy client may have yet to read the reply to a write, and would lose it if its next command met a closed socket.
+    /// A short request runs only when its reply need not be kept back for long, since its client may have a short timeout.
+    fn await_rest(&mut self, input_ms: Option<Millis>, now_ms: Millis) {
+        let bytes = self.stream.arrived_bytes().map_or(0, |arrived| arrived - self.stream.delivered_bytes());
+        let since_ms = input_ms.unwrap_or(now_ms);
+        if self.stream.has_hung_up() || (bytes == 0 && (self.is_hurried || !self.session.may_go_on(now_ms))) {
+            self.finish();
+        } else if bytes >= ONE_PIECE_BYTES as u64
+            || self.is_hurried
+            || now_ms >= since_ms + DEFER_WHILE_STOPPING_MS
+        {
+            (self.last_byte, self.waits.ready_ms) = (LastByte::KeptAgain, Some(since_ms));
+            // It is served for as long as a pipeline that the stop found under way.
+            self.stopping_ms = Some(now_ms);
+        } else {
+            self.last_byte = LastByte::Given { input_ms: (bytes > 0).then_some(since_ms) };
+        }
+    }
+
+    /// A socket holds megabytes, so a slow client can take replies for minutes while none is written.
+    pub(super) fn note_fetching(&mut self, now_ms: Millis) {
+        let is_lingering = matches!(self.phase, Phase::Lingering { .. });
+        let is_watched = is_lingering || !self.stream.is_writable();
+        let bytes = if is_watched { self.stream.unacknowledged_bytes() } else { 0 };
+        if bytes < std::mem::replace(&mut self.unacknowledged_bytes, bytes) {
+            self.fetched_ms = now_ms;
+            if is_lingering {
+                self.linger(now_ms);
+            }
+        }
+    }
+
+    /// The router's network may end with it, so a reply counts as sent only once the other end has it. Even then a busy
+    /// client may have yet to read the reply to a write, and would lose it if its next command met a closed socket.
     pub(super) fn linger(&mut self, now_ms: Millis) {
         let is_at_risk = self.session.may_send_before_reading() && !self.is_hurried;
-        let read_by_ms = if is_at_risk { self.written_ms + HUNG_CLIENT_MS } else { 0 };
-        self.phase = Phase::Lingering { until_ms: read_by_ms.max(now_ms + LINGER_MS) };
+        let read_by_ms = if is_at_risk { self.written_ms.max(self.fetched_ms) + HUNG_CLIENT_MS } else { 0 };
+        self.unacknowledged_bytes = self.stream.unacknowledged_bytes();
+        self.phase = match self.unacknowledged_bytes {
+            0 if self.has_ended => Phase::Closed,
+            0 => Phase::Lingering { until_ms: read_by_ms.max(now_ms + LINGER_MS) },
+            _ => Phase::Lingering { until_ms: now_ms + HUNG_CLIENT_MS },
+        };
     }
 
     /// Acts on the time limits.
@@ -74,8 +138,7 @@ impl Connection {
         if self.has_stopped_serving(now_ms) {
             self.session.refuse_waiting();
         }
-        let hangs =
-            !self.stream.is_writable() && now_ms >= self.read_ms.max(self.written_ms) + HUNG_CLIENT_MS;
+        let hangs = !self.stream.is_writable() && now_ms >= self.moved_ms() + HUNG_CLIENT_MS;
         if (lacks_login && self.is_stranger())
             || self.stopping_ms.is_some_and(|since_ms| hangs || now_ms >= since_ms + STOP_WITHIN_MS)
             || matches!(self.phase, Phase::Lingering { until_ms } if now_ms >= until_ms)

@@ -46,6 +46,18 @@ impl Pair {
         });
     }
 
+    /// Returns once the router's end has heard of it.
+    fn hang_up(&mut self) {
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        let stream = &mut self.connection.stream;
+        poll.registry().register(&mut stream.socket, mio::Token(0), mio::Interest::READABLE).unwrap();
+        self.client.shutdown(std::net::Shutdown::Write).unwrap();
+        while !stream.has_hung_up() {
+            poll.poll(&mut events, Some(PATIENCE)).unwrap();
+            stream.note(events.iter().next().expect("the client's end arrives"));
+        }
+    }
+
     fn read(&mut self) {
         self.connection.read(&mut self.service, Admission::Admit, READ_BYTES);
     }
@@ -324,6 +336,8 @@ fn a_stop_waits_for_the_end_of_a_pipeline_that_its_client_would_resend() {
         );
     }
     pair.turn(1_200 + STALLED_INPUT_MS);
+    assert_eq!(pair.replies(), 4);
+    pair.turn(4_500);
     assert_eq!((pair.client.read(&mut [0]).unwrap(), pair.replies()), (0, 4));
     assert!(pair.fetched.starts_with("+OK\r\n+OK\r\n+OK\r\n-TRYAGAINLATER"), "{}", pair.fetched);
 }
@@ -506,4 +520,95 @@ fn what_tls_keeps_counts_as_the_connections_memory() {
     pair.send(&format!("\x16\x03\x01\x20\x00{}", "x".repeat(4 << 10)));
     pair.read();
     assert!(pair.connection.buffered_bytes() > 4 << 10);
+}
+
+/// redis-py writes all that precedes a long command by itself, so a pipeline's first piece can have any length.
+#[test]
+fn a_pipeline_whose_first_piece_is_short_is_answered_to_its_end() {
+    for (stops, event_ms) in [(true, 0), (true, 100), (true, 2_000), (false, 100), (false, 2_000)] {
+        let mut pair = Pair::of("redis-py", "8.2.1");
+        pair.send("INCR a\r\n");
+        for now_ms in (0..=7_000).step_by(100) {
+            match (now_ms == event_ms, stops) {
+                (true, true) => pair.connection.stop(now_ms),
+                (true, false) => pair.service.set_users(vec![crate::users::create("default", b"other")]),
+                _ => {}
+            }
+            if now_ms == 3_000 {
+                pair.send("INCR b\r\n");
+            }
+            pair.turn(now_ms);
+        }
+        assert!(pair.replies() == 2 && !pair.fetched.contains("-NOAUTH "), "{event_ms}: {}", pair.fetched);
+    }
+}
+
+/// Its client may have a short timeout, and then resends whatever has no reply.
+#[test]
+fn a_stop_keeps_back_no_lone_writes_reply_for_long_and_runs_no_write_that_its_client_has_given_up() {
+    for timeout_ms in [1_000, 2_000, 3_000, 5_000] {
+        let mut pair = Pair::of("redis-py", "8.2.1");
+        pair.connection.stop(0);
+        pair.send("INCR a\r\n");
+        assert_eq!((pair.turn(0), pair.turn(STALLED_INPUT_MS), pair.replies()), (1, 0, 1));
+        pair.send("INCR b\r\n");
+        let mut ran = 0;
+        for now_ms in (0..=4_000).step_by(100) {
+            if now_ms == timeout_ms {
+                pair.hang_up();
+            }
+            ran += pair.turn(STALLED_INPUT_MS + now_ms);
+        }
+        assert_eq!((ran, pair.replies()), if timeout_ms < 4_000 { (0, 1) } else { (1, 2) }, "{timeout_ms}");
+        assert_eq!(pair.client.read(&mut [0]).unwrap(), 0);
+    }
+}
+
+/// A connection that is stopping, and has given its socket a reply of this size, or as much as that takes.
+fn stopped_amid_reply(bytes: usize) -> Pair {
+    let mut pair = Pair::of("redis-py", "8.2.1");
+    socket2::SockRef::from(&pair.client).set_recv_buffer_size(64 << 10).unwrap();
+    socket2::SockRef::from(&pair.connection.stream.socket).set_send_buffer_size(200 << 10).unwrap();
+    let input = format!("*2\r\n$4\r\nECHO\r\n${bytes}\r\n{}\r\n", "v".repeat(bytes));
+    pair.connection.session.handle_bytes(&mut pair.service, Admission::Admit, 0, input.as_bytes());
+    pair.connection.stop(0);
+    pair.connection.finish();
+    pair.write();
+    pair
+}
+
+/// Its network may end with the router, so a reply in the socket has not been sent.
+#[test]
+fn a_stop_waits_while_a_slow_client_takes_replies_from_the_socket() {
+    for (bytes, hangs_up) in [(330_000, false), (330_000, true), (1 << 20, false)] {
+        let mut pair = stopped_amid_reply(bytes);
+        if hangs_up {
+            pair.hang_up();
+            pair.read();
+        }
+        let waiting = |pair: &Pair| pair.connection.stream.unacknowledged_bytes();
+        let mut now_ms = 0;
+        while let before @ 1.. = waiting(&pair) {
+            pair.connection.tick(&mut pair.service, &mut Counts::default(), now_ms);
+            now_ms += HUNG_CLIENT_MS - 1;
+            pair.connection.tick(&mut pair.service, &mut Counts::default(), now_ms);
+            assert!(
+                !pair.connection.is_closed() || waiting(&pair) == 0,
+                "{before} of {bytes} bytes were left"
+            );
+            while waiting(&pair) == before {
+                assert!(pair.client.read(&mut [0; 8 << 10]).is_ok());
+            }
+        }
+        assert!(now_ms > HUNG_CLIENT_MS);
+    }
+}
+
+#[test]
+fn a_stop_gives_up_on_a_client_that_takes_nothing_from_the_socket() {
+    let mut pair = stopped_amid_reply(330_000);
+    for now_ms in (0..=3 * HUNG_CLIENT_MS).step_by(100) {
+        pair.connection.tick(&mut pair.service, &mut Counts::default(), now_ms);
+    }
+    assert!(pair.connection.is_closed());
 }

@@ -12,7 +12,7 @@ pub(super) struct Waits {
     /// may have begun a pipeline then.
     backlog: Option<(Millis, u64)>,
     /// Since when the session has had room for that input, so that only the router has kept it waiting.
-    ready_ms: Option<Millis>,
+    pub(super) ready_ms: Option<Millis>,
     /// How many bytes had come when that wait was last found to have left them no time.
     late_bytes: u64,
 }
@@ -71,7 +71,7 @@ impl Connection {
 
     pub fn can_read_ahead(&self, now_ms: Millis) -> bool {
         self.left_over.len() < self.session.read_ahead_bytes()
-            && self.phase == Phase::Open
+            && self.takes_input()
             && self.stream.is_readable()
             && !self.has_ended
             && self.waits.backlog.is_some_and(|(since_ms, _)| now_ms >= since_ms + READ_AHEAD_AFTER_MS)
