@@ -561,6 +561,22 @@ pub enum Fault {
     /// Given to every operation of the command.
     #[error("the keys hold too much for one command to go through, so nothing was done; name fewer at once")]
     ReadsTooMuch,
+    /// A router's word for the rest of a refused transaction, beside the repeats under `ONCE` that get their first results.
+    #[error(
+        "{0}, so this command was not run; only its transaction's known ONCE ids got their first replies"
+    )]
+    LeftOut(Lack),
+}
+
+/// Why there was no room for a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Lack {
+    #[error("a disk is nearly full")]
+    Disk,
+    #[error("a tag holds more than a range may")]
+    Tag,
+    #[error("the transaction is too large")]
+    Size,
 }
 
 /// The step that stopped a [`Write::Steps`].

@@ -452,6 +452,14 @@ impl EncodedReply {
         take(&mut self.values()?.1.strip_prefix(&[FAULT])?)
     }
 
+    /// Whether any of its values is [`Fault::LeftOut`].
+    pub fn leaves_out(&self) -> bool {
+        let mut rest = self.values().map_or(&[][..], |(_, values)| values);
+        std::iter::from_fn(|| take_values(&mut rest, 1))
+            .filter_map(|value| take(&mut value.strip_prefix(&[FAULT])?))
+            .any(|fault| matches!(fault, Fault::LeftOut(_)))
+    }
+
     /// Makes a [`Reply::Glimpse`] of a [`Reply::Each`].
     #[inline]
     pub fn into_glimpse(mut self, point: Mark, has_changed: bool) -> Self {

@@ -2,11 +2,14 @@
 //!
 //! A repeat is worked out and logged like any write. So a full disk refuses it, and so does the limit on size if the values
 //! that it reads have grown. Before such a refusal is passed on, the command's ids are looked up with a plain read.
+//!
+//! A transaction may be more than a repeat. Its known ids then get their first results, and each other operation the refusal.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 
 use countersign_kv::once;
-use countersign_types::command::{Command, Fault, Op, Reply, Value};
+use countersign_types::command::{Command, Fault, Lack, Mark, Op, Reply, Value};
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure, Millis};
@@ -19,17 +22,24 @@ type Outcome = Result<EncodedReply, Failure>;
 struct Search {
     tag: u64,
     refusal: Outcome,
+    lack: Lack,
+    /// Whether some id could not be looked up.
+    has_failed: bool,
     deadline_ms: Millis,
     is_one: bool,
     /// For each operation, its result if that has been found.
     values: Vec<Option<Value>>,
-    /// The command's own reads. They run once all its writes are known to have been made, and so see those.
+    /// How many had none at first.
+    sought: usize,
+    /// The command's own reads and watches. They run once all its writes are known to have been made, and so see those.
     own_reads: Ops,
+    watches: Watches,
     awaited: usize,
 }
 
 /// Operations, and their places in the command.
 type Ops = (Vec<usize>, Vec<Op>);
+type Watches = Vec<(Bytes, Mark)>;
 
 #[derive(Default)]
 pub struct Repeats {
@@ -50,7 +60,7 @@ pub enum Verdict {
 impl Repeats {
     #[inline]
     pub fn note_sent(&mut self, tag: u64, command: &EncodedCommand, deadline_ms: Millis) {
-        if command.writes && matches!(command.form, Form::Op | Form::Transaction) {
+        if command.writes && matches!(command.form, Form::Op | Form::Transaction | Form::Guarded) {
             self.sent.insert(tag, (command.clone(), deadline_ms));
         }
     }
@@ -59,33 +69,54 @@ impl Repeats {
     #[inline]
     pub fn judge(&mut self, tag: u64, result: Outcome) -> Verdict {
         match self.sent.remove(&tag) {
-            Some((command, deadline_ms)) if is_for_size(&result) || result == Err(Failure::DiskFull) => {
-                self.search(tag, &command.decode(), result, deadline_ms)
+            Some((command, deadline_ms)) if let Some(lack) = lack_of(&result) => {
+                self.search(tag, &command.decode(), (result, lack), deadline_ms)
             }
             _ => Verdict::Final(tag, result),
         }
     }
 
-    fn search(&mut self, tag: u64, command: &Command, refusal: Outcome, deadline_ms: Millis) -> Verdict {
+    fn search(
+        &mut self,
+        tag: u64,
+        command: &Command,
+        (refusal, lack): (Outcome, Lack),
+        deadline_ms: Millis,
+    ) -> Verdict {
         let (mut tags, mut values, mut own_reads) =
             (BTreeMap::<Bytes, Ops>::new(), Vec::new(), Ops::default());
         for (place, op) in command.ops().iter().enumerate() {
             values.push(matches!(op, Op::Join(_)).then_some(Value::Ok));
             match once::recall(op) {
                 Some(recall) => tags.entry(group(recall.key()).into()).or_default().extend([(place, recall)]),
-                None if op.writes() => return Verdict::Final(tag, refusal),
+                None if op.writes() => {}
                 None => own_reads.extend(values[place].is_none().then(|| (place, op.clone()))),
             }
         }
-        let is_one = matches!(command, Command::One(_));
-        let search =
-            self.searches.insert(Search { tag, refusal, deadline_ms, is_one, values, own_reads, awaited: 0 });
-        self.read(search, tags.into_values())
+        if tags.is_empty() {
+            return Verdict::Final(tag, refusal);
+        }
+        let (is_one, watches) = (matches!(command, Command::One(_)), command.watches().to_vec());
+        let search = Search {
+            tag,
+            refusal,
+            lack,
+            has_failed: false,
+            deadline_ms,
+            is_one,
+            sought: values.iter().filter(|value| value.is_none()).count(),
+            values,
+            own_reads,
+            watches,
+            awaited: 0,
+        };
+        let search = self.searches.insert(search);
+        self.read(search, tags.into_values().map(|ops| (ops, Vec::new())))
     }
 
-    fn read(&mut self, search: usize, each: impl IntoIterator<Item = Ops>) -> Verdict {
-        let reads = Vec::from_iter(each.into_iter().map(|(places, ops)| {
-            (self.reads.insert((search, places)) as u32, Command::Atomic { watches: Vec::new(), ops })
+    fn read(&mut self, search: usize, each: impl IntoIterator<Item = (Ops, Watches)>) -> Verdict {
+        let reads = Vec::from_iter(each.into_iter().map(|((places, ops), watches)| {
+            (self.reads.insert((search, places)) as u32, Command::Atomic { watches, ops })
         }));
         self.searches[search].awaited += reads.len();
         Verdict::Read(reads, self.searches[search].deadline_ms)
@@ -94,35 +125,59 @@ impl Repeats {
     pub fn absorb(&mut self, read: u32, result: Result<Reply, Failure>) -> Verdict {
         let (place, places) = self.reads.remove(read as usize);
         let search = &mut self.searches[place];
+        let is_own = search.own_reads.0 == places;
         search.awaited -= 1;
         match result {
             Ok(Reply::Each(values)) => places
                 .into_iter()
                 .zip(values)
                 .for_each(|(at, value)| search.values[at] = once::recalled(value)),
-            // A refusal for size says that the write was never made, which is not known yet.
-            Err(failure) if is_for_size(&search.refusal) && !matches!(failure, Failure::Invalid(_)) => {
-                search.refusal = Err(failure)
+            Ok(Reply::Aborted) if is_own => {
+                return Verdict::Final(self.searches.remove(place).tag, Ok(Reply::Aborted.into()));
+            }
+            Err(failure) if !is_own && !matches!(failure, Failure::Invalid(_)) => {
+                search.has_failed = true;
+                // A refusal for size says that the write was never made, which is not known yet.
+                if search.lack == Lack::Size {
+                    search.refusal = Err(failure);
+                }
             }
             _ => {}
         }
-        let lacking = search.values.iter().filter(|value| value.is_none()).count();
-        if search.awaited > 0 || (lacking > 0 && lacking == search.own_reads.0.len()) {
-            let own_reads = (search.awaited == 0).then(|| std::mem::take(&mut search.own_reads));
-            return self.read(place, own_reads);
+        if search.awaited > 0 {
+            return self.read(place, None);
         }
-        let Search { tag, refusal, is_one, values, .. } = self.searches.remove(place);
-        let first = Option::<Vec<_>>::from_iter(values).and_then(|mut values| {
-            if is_one { values.pop().map(Reply::One) } else { Some(Reply::Each(values)) }
-        });
-        Verdict::Final(tag, first.map_or(refusal, |reply| Ok(reply.into())))
+        let lacking = search.values.iter().filter(|value| value.is_none()).count();
+        if !is_own && lacking == search.own_reads.0.len() && lacking + search.watches.len() > 0 {
+            let ops = (search.own_reads.0.clone(), take(&mut search.own_reads.1));
+            let watches = take(&mut search.watches);
+            return self.read(place, [(ops, watches)]);
+        }
+        let search = self.searches.remove(place);
+        Verdict::Final(search.tag, search.outcome(lacking))
+    }
+}
+
+impl Search {
+    fn outcome(self, lacking: usize) -> Outcome {
+        if self.has_failed || lacking == self.sought {
+            return self.refusal;
+        }
+        let left_out = Value::Fault(Fault::LeftOut(self.lack));
+        let mut values = Vec::from_iter(self.values.into_iter().map(|it| it.unwrap_or(left_out.clone())));
+        Ok(if self.is_one { Reply::One(values.remove(0)) } else { Reply::Each(values) }.into())
     }
 }
 
 #[inline]
-fn is_for_size(result: &Outcome) -> bool {
+fn lack_of(result: &Outcome) -> Option<Lack> {
     match result {
-        Ok(reply) => matches!(reply.fault(), Some(Fault::ReadsTooMuch | Fault::ReplyTooLarge)),
-        Err(failure) => matches!(failure, Failure::Invalid(_)),
+        Ok(reply) => {
+            matches!(reply.fault(), Some(Fault::ReadsTooMuch | Fault::ReplyTooLarge)).then_some(Lack::Size)
+        }
+        Err(Failure::Invalid(_)) => Some(Lack::Size),
+        Err(Failure::DiskFull) => Some(Lack::Disk),
+        Err(Failure::TagFull) => Some(Lack::Tag),
+        Err(_) => None,
     }
 }

@@ -131,6 +131,8 @@ pub(crate) fn split<'a>(
     {
         Some(Fault::ReplyTooLarge) => return Split::Divide((2 * MAX_REPLY_BYTES / MAX_BATCH_BYTES) as u16),
         Some(_) => return Split::Divide(2),
+        // Alone, a command that was left out may find room.
+        None if !only_reads && reply.leaves_out() => return Split::Divide(members.len() as u16),
         None => {}
     }
     let reply = |(&(command, source), values)| match source {

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use countersign_types::command::{Fault, Value};
+use countersign_types::command::{Fault, Lack, Value};
 use countersign_types::encoded::Buffer;
 use countersign_types::snapshot::{Listed, Managed};
 use countersign_types::{Bytes, Failure};
@@ -125,6 +125,8 @@ impl Frame {
             Frame::Overloaded | Frame::Stopped => TRY_AGAIN,
             Frame::Error(text) if text == BEHIND_FULL_TAG => return Some(Cause::SomeTagFull),
             Frame::Error(text) => text.split(' ').next()?,
+            // Such is the rest of a refused transaction, beside its repeats.
+            Frame::Array(replies) => return replies.iter().find_map(Frame::cause),
             _ => return None,
         };
         match word {
@@ -253,6 +255,9 @@ fn error_kind(fault: Fault) -> &'static str {
     match fault {
         Fault::BelowFloor { .. } => "BELOWFLOOR",
         Fault::IdReused => "IDREUSED",
+        Fault::LeftOut(Lack::Disk) => "DISKFULL",
+        Fault::LeftOut(Lack::Tag) => "TAGFULL",
+        Fault::LeftOut(Lack::Size) => "ERR",
         Fault::NoSnapshot => "NOSNAPSHOT",
         Fault::WriteOnce => "NOPERM",
         Fault::Present | Fault::Missing | Fault::Differs => "CONDITION",

@@ -63,10 +63,15 @@ impl KeyCount {
         self.sections.is_some()
     }
 
+    /// A number that the count has reached. Among others' keys that would show how many of those precede one of the user's own.
+    fn at_least(&self) -> u64 {
+        if self.allowed.are_scattered() { 0 } else { self.keys }
+    }
+
     /// A user who may read only some keys gets as many as were counted.
     fn estimate(&self, sections: &[Bytes]) -> Option<u64> {
         let estimate = self.info.keys.filter(|_| self.allowed.spans() == [Span::default()]);
-        estimate.max(Some(self.keys)).filter(|&keys| keys > 0 && Info::asks_for_keys(sections))
+        estimate.max(Some(self.at_least())).filter(|&keys| keys > 0 && Info::asks_for_keys(sections))
     }
 
     /// `keys` is `None` if the count did not end.
@@ -81,7 +86,7 @@ impl KeyCount {
                 format_args!(
                     "there are too many keys or ranges to count in time, and at least {} keys; count them with \
                      SCAN, or see estimated_keys in INFO",
-                    self.keys
+                    self.at_least()
                 ),
             ),
         }

@@ -11,7 +11,7 @@ Commands with other writes are still refused at once, since one that is declined
 
 **What failed.** At first full disks let repeats through too. A repeat is logged with its whole value, so the independent test of the fix used up a reserve with 300 of them, and the range stopped (`repeats-use-up-reserve`). That half is undone.
 
-**Left.** A repeat still gets `DISKFULL`, as `known_issue_a_full_disk_gives_a_repeat_its_first_reply` shows. In a pipeline, a repeat behind a refused write of its tag is refused with it, and gets its reply when it is sent alone.
+**Left.** Full disks [were mended later](repeat-across-tags-gets-err.md). In a pipeline, a repeat behind a refused write of its tag is refused with it, and gets its reply when it is sent alone.
 
 **Test.** `a_full_tag_gives_a_repeat_its_first_reply_and_takes_no_new_id`.
 

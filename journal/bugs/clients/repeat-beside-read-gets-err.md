@@ -8,7 +8,7 @@
 
 **Fix.** It is enough that every write has one. Once all are found, the transaction's reads run as one command, as they would in any repeat.
 
-**Left.** A transaction with watches, or with a write that has no id, is more than a repeat, and keeps its refusal.
+**Later.** Transactions with watches or other writes [were mended too](repeat-beside-other-writes-refused.md).
 
 **Tests.** `a_repeat_across_tags_gets_its_first_reply_from_full_disks`. The script is `repeat-beside-read-gets-err`.
 

@@ -197,6 +197,9 @@ impl Session {
             entry.bytes = before.saturating_add(bytes as u32);
             self.held.pending_bytes += (entry.bytes - before) as usize;
             absorb(service, entry, result, clock_ms);
+            if let State::Done(replies @ Frame::Array(_)) = &entry.state {
+                failed.extend(replies.cause().map(|cause| (number, cause)));
+            }
             // A listing's pages do not excuse its own lateness.
             if bytes >= LARGE_REPLY_BYTES && !entry.is_open() {
                 self.pace.note_large_reply();

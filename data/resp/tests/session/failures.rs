@@ -2,6 +2,7 @@
 
 use countersign_resp::{ANSWER_WITHIN_MS, Admission};
 use countersign_types::Failure;
+use countersign_types::command::{Fault, Lack, Reply, Value};
 use countersign_types::keys::MAX_VALUE_BYTES;
 
 use crate::world::{World, most_tags};
@@ -238,4 +239,22 @@ fn known_issue_a_write_that_crosses_the_error_of_an_earlier_one_fails_too() {
     world.fail(first, Failure::Unavailable);
     assert_replies(&mut world, "-TRYAGAINLATER");
     assert_ne!(world.call("SET a 2"), "+OK", "a write overtook one that had failed");
+}
+
+#[test]
+fn what_is_left_out_beside_a_repeat_stops_later_writes_but_fails_no_neighbour_in_its_batch() {
+    let in_part = || vec![Value::Integer(1), Value::Fault(Fault::LeftOut(Lack::Disk))];
+    let mut world = World::new();
+    world.script("ONCE 1 INCR {a}n; SET {a}x 1 => :1 +OK");
+    world.send("MULTI; ONCE 1 INCR {a}n; SET {a}x 2; EXEC");
+    let (ticket, _) = world.take_only_command();
+    world.send("DEL {a}x");
+    let reply = Reply::Each([in_part(), vec![Value::Ok]].concat());
+    world.session.handle_result(&mut world.service, ticket, Ok(reply.into()));
+    assert_replies(&mut world, "+OK +QUEUED +QUEUED *2 :1 -DISKFULL -DISKFULL");
+
+    world.send("ONCE 1 INCR {a}n; DEL {a}x");
+    let (ticket, _) = world.take_only_command();
+    world.answer(ticket, Ok(Reply::Each(in_part())));
+    assert_replies(&mut world, ":1 :1");
 }

@@ -165,3 +165,24 @@ fn where_a_scan_ends_among_its_users_keys_does_not_count_the_others() {
     let lengths = Vec::from_iter((0..20).map(|_| scanned(&world.call("SCAN 0 COUNT 10000")).1.len()));
     assert!(lengths.iter().max().unwrap() - lengths.iter().min().unwrap() > 1_000, "{lengths:?}");
 }
+
+/// Where a count stops depends on the other keys before that, and a user can put its own keys anywhere.
+#[test]
+fn an_unfinished_count_among_others_keys_does_not_say_how_far_it_came() {
+    for (listing, each_ms) in [("INFO keyspace", 300), ("DBSIZE", 2_000)] {
+        let replies = ["{0}p", "{z}p"].map(|marker| {
+            let mut world = World::new();
+            world.script(&format!("SET {marker} v => +OK"));
+            world.service.set_users(only(&["{*}p"]));
+            world.call_slowly(listing, each_ms)
+        });
+        assert_eq!(replies[0], replies[1]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the scan shows")]
+fn known_issue_a_scan_takes_as_many_calls_beside_thousands_of_others_tags() {
+    let keys = Vec::from_iter((0..11_000).map(|number| format!("{{c{number}}}o")));
+    assert_eq!(scan(&keys, &["{*}p"], "").len(), 1, "the scan shows that there are many");
+}

@@ -1,5 +1,6 @@
 //! A reply stays true: a repeat gets the first one, and an unknown outcome is known to be final before anything passes it.
 
+use countersign_types::command::Lack;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
 use super::*;
@@ -22,6 +23,42 @@ fn a_repeat_across_tags_gets_its_first_reply_from_full_disks() {
         [Ok(Reply::Each(values)), Err(Failure::DiskFull)]
     );
     assert_balances(&mut cluster, [70, 130]);
+}
+
+#[test]
+fn full_disks_give_a_repeat_its_first_reply_beside_watches_and_new_writes() {
+    let mut cluster = two_ranges(3);
+    cluster.ask(0, pay("1", 30)).unwrap();
+    let mut watch = |key| match cluster.ask(1, Command::Watch { keys: vec![bytes(key)] }) {
+        Ok(Reply::Mark(mark)) => vec![(bytes(key), mark)],
+        other => panic!("{other:?}"),
+    };
+    let (kept, broken) = (watch(ALICE), watch("changed"));
+    cluster.set("changed", "1");
+    cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    let mut repeat = |watches, more: &[Op]| {
+        cluster.ask(1, Command::transaction(watches, [pay("1", 30).ops(), more].concat()))
+    };
+    let first = Value::Balances(vec![70, 130]);
+    assert_eq!(repeat(kept.clone(), &[]), Ok(Reply::Each(vec![first.clone()])));
+    assert_eq!(repeat(broken, &[]), Ok(Reply::Aborted));
+    let in_part = Ok(Reply::Each(vec![first, Value::Fault(Fault::LeftOut(Lack::Disk)), Value::Ok]));
+    assert_eq!(repeat(Vec::new(), &[Op::Set { key: bytes("note"), value: bytes("paid") }]), in_part);
+    assert_eq!(repeat(kept, pay("2", 30).ops()), in_part);
+    assert_balances(&mut cluster, [70, 130]);
+}
+
+#[test]
+fn a_repeat_gets_its_first_reply_though_the_reads_beside_it_have_grown_too_large() {
+    let mut cluster = two_ranges(3);
+    let reads = vec![Op::Get { key: bytes("large") }; 9];
+    let command = Command::transaction(Vec::new(), [pay("1", 30).ops(), &reads].concat());
+    cluster.ask(0, command.clone()).unwrap();
+    cluster.set("large", &"v".repeat(MAX_VALUE_BYTES));
+    let mut values = vec![Value::Fault(Fault::LeftOut(Lack::Size)); 10];
+    values[0] = Value::Balances(vec![70, 130]);
+    assert_eq!(cluster.ask(1, command), Ok(Reply::Each(values)));
 }
 
 #[test]
