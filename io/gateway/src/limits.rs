@@ -57,6 +57,8 @@ pub(crate) const WRITES_IN_A_ROW: usize = 16;
 pub(crate) const DIVIDED_TURN_MS: Millis = 5;
 /// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
+/// Each connection in the line gets its part of that, and at least enough for a short pipeline.
+pub(crate) const LEAST_REFUSED_BYTES: usize = 8 << 10;
 /// Some commands cost a thousand times more than others of their length, so each kind of reading also stops by the clock.
 pub(crate) const READING_TIME_PER_TURN: Duration = Duration::from_millis(50);
 /// What commands with many keys get of each turn to give the access log their lines.

@@ -24,8 +24,8 @@ use crate::gauges::{Counts, Gauges};
 use crate::hellos::Hellos;
 use crate::limits::{
     ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, EVICTED_BYTES, FAST_PATH_BYTES, HANDSHAKE_BYTES,
-    LOGGING_TIME_PER_TURN, MAX_ANONYMOUS_BYTES, MAX_CONNECTIONS, POSTED_BYTES, READ_BYTES,
-    READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
+    LEAST_REFUSED_BYTES, LOGGING_TIME_PER_TURN, MAX_ANONYMOUS_BYTES, MAX_CONNECTIONS, POSTED_BYTES,
+    READ_BYTES, READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
 use crate::stats::Latencies;
@@ -442,18 +442,28 @@ impl Shard {
         }
     }
 
-    /// All that a connection has sent is refused together, so that no pipeline runs with a gap in it.
+    /// All that a connection has sent is refused together, so that no pipeline runs with a gap in it. But a bulk load's input
+    /// has no end. So each connection first gets its part of the turn, and the line moves however many such stand in it.
     fn refuse_overdue(&mut self, now_ms: Millis) {
-        let (mut bytes, mut until) = (0, None);
+        let (mut bytes, mut until, mut refused) = (0, None, Vec::new());
+        let part =
+            (REFUSED_BYTES_PER_TURN / self.admission.len().max(1)).clamp(LEAST_REFUSED_BYTES, READ_BYTES);
         for _ in 0..VISITS_PER_TURN {
             if bytes >= REFUSED_BYTES_PER_TURN || !self.admission.is_overdue(now_ms) || is_over(&mut until) {
-                return;
+                break;
             }
-            let Some(Waiter { slot, .. }) = self.admission.pop() else { return };
+            let Some(Waiter { slot, .. }) = self.admission.pop() else { break };
             self.slots.unqueue(slot);
             if !self.may_skip(slot) {
-                bytes += self.read_all(slot, Admission::Refuse, &mut until);
+                bytes += self.read(slot, Admission::Refuse, part);
+                refused.push(slot);
             }
+        }
+        for slot in refused {
+            if bytes >= REFUSED_BYTES_PER_TURN || is_over(&mut until) {
+                return;
+            }
+            bytes += self.read_all(slot, Admission::Refuse, &mut until);
         }
     }
 
