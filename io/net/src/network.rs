@@ -14,7 +14,7 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use socket2::{Domain, Socket, Type};
 
-use crate::clock::steady_ms_at;
+use crate::clock;
 use crate::limits::*;
 use crate::links::{Input, Links};
 use crate::{LinkError, Lookup, now};
@@ -217,7 +217,7 @@ impl Network {
 
     fn wait(&mut self, max_wait: Duration) {
         let ended = Instant::now();
-        let steady_ms = steady_ms_at(ended);
+        let steady_ms = clock::steady_ms();
         self.links.end_turn(steady_ms);
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = std::mem::take(&mut self.is_woken) || self.accepting || unsent || self.links.is_busy();
