@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_raft::{Environment, Index, Position};
+use countersign_raft::{Environment, Index, Position, Term};
 use countersign_types::vouch::Ticket;
 use countersign_types::{Millis, ProcessId, RangeId};
 
@@ -42,6 +42,9 @@ impl Pardons {
             if vouched.is_some() || (self.has_caught_up && !given_up.is_empty()) {
                 state.raft.pardon();
             }
+            if vouched.is_some() {
+                state.raft.waive();
+            }
             given_up
                 .extend(vouched.into_iter().flat_map(|it| it.silent).filter(|&node| is_silent(node, env)));
             given_up.into_iter().for_each(|node| state.raft.forgive(node, env, &mut turn.out.raft));
@@ -62,9 +65,12 @@ fn is_silent(node: ProcessId, env: &Env) -> bool {
 }
 
 /// The copies that owe entries which they cannot get or cannot keep, as of the last heartbeat. And for each that lacks
-/// a debt at all, its commit index and the term in which it got there.
+/// a debt at all, how far its range has got, and the term in which it got there.
 #[derive(Default)]
-pub struct Owing(BTreeMap<RangeId, Wait>, BTreeMap<RangeId, Position>);
+pub struct Owing(BTreeMap<RangeId, Wait>, BTreeMap<RangeId, (Progress, Term)>);
+
+/// A copy's commit index, and the latest entry that it lacks. Any term in which the others commit something moves that on.
+type Progress = (Index, Position);
 
 struct Wait {
     commit: Index,
@@ -78,11 +84,11 @@ impl Owing {
     pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env) {
         let (raft, range) = (&replica.state.raft, replica.state.range());
         let mut is_stranded = false;
-        if raft.creditors().next().is_some() {
-            let now = Position { term: raft.term(), index: raft.commit().index };
-            let since = last.1.get(&range).copied().filter(|it| it.index == now.index).unwrap_or(now);
-            self.1.insert(range, since);
-            is_stranded = now.term.saturating_sub(since.term) >= FRUITLESS_TERMS;
+        if let Some(lacked) = raft.lacked().map(|(_, link)| link.at).max() {
+            let progress = (raft.commit().index, lacked);
+            let since = last.1.get(&range).filter(|it| it.0 == progress).map_or(raft.term(), |it| it.1);
+            self.1.insert(range, (progress, since));
+            is_stranded = raft.term().saturating_sub(since) >= FRUITLESS_TERMS;
         }
         // Any other may still get them from its leader, or in an image.
         if is_stranded || raft.is_yielding() || raft.cannot_take_best_log() {

@@ -452,15 +452,18 @@ impl<C: Change> Raft<C> {
     }
 
     /// Operators let the range go on without the entries that this copy's disk has lost, if no other copy gives them.
-    ///
-    /// A creditor that has lost its disk may only be repeating what this copy has told it, and need not be waiting itself.
-    /// So it is told that it may stop.
     pub fn pardon(&mut self) {
-        let State { accounts, log, term, .. } = &mut self.state;
-        accounts.pardoned_in = Some(*term);
+        self.state.accounts.pardoned_in = Some(self.state.term);
+        self.state.accounts.others.iter_mut().for_each(|account| account.recalled = None);
+    }
+
+    /// Operators have given up the very entries that this copy lacks. A creditor that has lost its disk may only be repeating
+    /// what this copy has told it, and need not be waiting itself. So it is told that it may stop.
+    pub fn waive(&mut self) {
+        let State { accounts, log, .. } = &mut self.state;
         for account in &mut accounts.others {
             let lacked = account.debt.as_ref().map(|debt| debt.link).filter(|link| !log.includes(link));
-            (account.recalled, account.waived) = (None, lacked.map(Box::new).or(account.waived.take()));
+            account.waived = lacked.map(Box::new).or(account.waived.take());
         }
     }
 }
