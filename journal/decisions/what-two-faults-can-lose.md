@@ -13,6 +13,9 @@ Each argument below names two runs that the deciding party cannot tell apart. In
 | `draft rebuild` loses the last writes, or tears a transaction | A write reached only the two lost copies, or was never sent. The survivor's disk is the same. [The reverse case](../bugs/rebuilds/rebuild-runs-declined-payment.md) is like it |
 | `draft vouch` for a disk that ignored flushes | The disk lost a write whose only other holder is silent, or never had it. The range waits by itself, and the signature is what ends the wait |
 | `draft vouch` for an altered single source | Its row was altered, or written so. No second copy is left to say |
+| Two disks, or a resumed machine, go back by less than a heartbeat | They saved a write while the third voter was out, or it was never sent. No running party has heard of it. Only a third party to every write could tell, and then no range would serve from two copies alone. Disks that approvers can show old [now stop the range](../bugs/replication/two-lost-disks-serve-laggard.md) |
+| Replaced nodes serve a router that is cut off with most of the cluster | The approvers and the other nodes are down, or are rebuilding beyond a cut. The manual promises service in the first run |
+| A node's version of a disputed row dies with it | Its disk is lost just after the dispute begins, or just before anyone compares. The version was on that disk alone in both, so copying it sooner only moves the moment |
 | A router's key changes data | Its holder sends what an honest router would send for a client. Clients have no keys that nodes know |
 | Two of a range's three nodes alter it | They are a majority that has gone on without the third, or two liars. A range must serve in the first run |
 | Three approvers' keys give a starting router a false map | It knows only the charter, and sees a certified log in both runs |
@@ -22,9 +25,19 @@ Each argument below names two runs that the deciding party cannot tell apart. In
 
 | Case | Idea | Its likely cost |
 |---|---|---|
-| Two old disks, or a resumed machine, beside a down voter | Witnesses record a node's progress, and not only its starts | It narrows the loss to the time since the last record |
-| Replaced nodes serve a router that is cut off with most of the cluster | Serve only while two approvers are heard | Reads and writes would need approvers |
-| A dropped write goes unreported if its copy restarts | Keep every dropped entry until the range's doubts are known | Disk space |
-| A node's version of a disputed row dies with it | Copy versions before the dispute opens | A slower dispute |
 | A lying leader uses a replaced key, a void order or a withdrawn settlement | End those at a position in the range's log, and not by a timer | An entry in every range for each amendment |
+| A machine that is resumed from an older snapshot answers until its next heartbeat | Test the disk's age before going on without a voter | A round trip to approvers in each failover |
 | A signed epoch can be enacted for an hour | None but a shorter `--lapses-after` | Less time to sign |
+
+The steady clock now counts a suspension. No test shows that, since none can suspend its machine.
+
+## Waits that are right
+
+In each, going on would be wrong in a run that the waiting copy cannot tell from this one.
+
+| The wait | The other run |
+|---|---|
+| A key changed while a voter is down | The only holder forged the entry with the old key |
+| A rebuilt range's voter was declared dead, and another is down | The other began the range meanwhile, and took writes |
+| The only voter that answers joined during a clean stop | The disk is a backup, and a later start made promises that only the silent voter saw |
+| A node is not let back while two approvers and a voter are down | Its disk is later put back to before that, and still proves that the peer was shut out |

@@ -63,6 +63,8 @@ pub enum DisputeStep {
     /// The copies differ only in their sessions. That needs no operator, since an unknown outcome is never wrong.
     Forget(Floors),
     Begin(Vec<Cursor>),
+    /// They may also differ in which transactions they have resolved. So all with lower numbers must start again.
+    StopBelow(u64),
 }
 
 /// What a copy that has been away needs, to tell what became of the entries that it holds.

@@ -185,6 +185,11 @@ impl Resolved {
         self.trim();
     }
 
+    /// The least floor that would stop all that it does.
+    pub fn ceiling(&self) -> u64 {
+        self.names.last().map_or(self.floor, |name| name.number.saturating_add(1))
+    }
+
     /// Stops all names below `floor`. Their routers try again under new ones.
     pub fn raise(&mut self, floor: u64) {
         self.floor = self.floor.max(floor);

@@ -3,6 +3,7 @@
 use countersign_raft::Index;
 use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::sessions::Sessions;
+use countersign_types::transaction::Resolved;
 use countersign_types::wire::replica::Summary;
 use countersign_types::{Bytes, RangeId, codec};
 
@@ -23,6 +24,10 @@ impl Node {
     /// The locks that belong in its store, and are still only in memory.
     pub fn unstored_locks(&self) -> Vec<(Bytes, Bytes)> {
         self.executor.services.store.unstored_locks()
+    }
+
+    pub fn resolved_mut(&mut self, range: RangeId) -> Option<&mut Resolved> {
+        Some(&mut self.executor.replicas.get_mut(range)?.state.summary.resolved)
     }
 
     pub fn sessions_mut(&mut self, range: RangeId) -> Option<&mut Sessions> {

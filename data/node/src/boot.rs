@@ -181,6 +181,9 @@ impl Node {
             let disputed = (&copy.summary.disputes[..], &copy.shape().span);
             env.local.versions.mark_unmarked(disputed, &mut *services.store)?;
         }
+        services.keep.visit_unreported(&mut *services.store, |kept| {
+            replicas.get_mut(kept.range).into_iter().for_each(|replica| replica.recall(&kept.what))
+        })?;
         // A map that is lost is this disk's fault, and not something that stolen keys could bring about on every node.
         if !node.age.start.had_long_chain
             && replicas.all().any(|replica| replica.state.raft.log().last().index > 0)

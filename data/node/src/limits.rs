@@ -379,6 +379,10 @@ pub const COMPRESSION_COST: usize = 4;
 pub const KEEP_MISSED_MS: Millis = 250;
 /// A copy that catches up leaves most of what may be unsynced to clients' writes.
 pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
+/// A leader logs a settlement only this soon after it was asked to. `submit` asks again and again.
+pub const SETTLE_WITHIN_MS: Millis = 1000;
+/// A pausing peer that no range needs is shut out after this long, so that a reboot a second after its failure has a proof.
+pub const FITFUL_SHUT_OUT_MS: Millis = 800;
 /// Copies that start together wait this long for approvers to test their disks. Ranges must serve without approvers too.
 pub const DISK_TEST_MS: Millis = 1500;
 /// A copy whose log contradicts a debt for this long asks for operators. By then a new term has had time to mend that.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use countersign_raft::Environment;
-use countersign_types::order::{Seat, Task};
+use countersign_types::order::{Seat, Shape, Task};
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
 
@@ -141,16 +141,27 @@ pub fn note_losses(Executor { env, replicas, .. }: &mut Executor) {
 }
 
 /// A peer is shut out only if approvers have answered since it fell silent. Otherwise it is this node that is cut off,
-/// and it might not reach the witnesses that it needs to let the peer back. Nor is one that keeps pausing, which would
-/// lose each moment in which it runs to being let back.
-pub fn shut_out_the_silent(Executor { env, .. }: &mut Executor, approvers_answered_at: Option<Millis>) {
+/// and it might not reach the witnesses that it needs to let the peer back. One that keeps pausing gets longer if a range
+/// needs it, since it would lose each moment in which it runs to being let back.
+pub fn shut_out_the_silent(
+    Executor { env, replicas, .. }: &mut Executor,
+    approvers_answered_at: Option<Millis>,
+) {
     let (now, patience) = (env.now(), env.peers.patience(SILENT_AFTER_MS) * env.peers.thinning());
     env.starts.noted_at.retain(|_, at| now - *at < patience);
     for peer in env.peers.silent() {
         let silent_for = env.silent_for(peer);
+        let needs_it =
+            |shape: &Shape| shape.has_voter(peer) && !shape.is_quorum(|node| node != peer && env.hears(node));
+        let has_had_its_time = || {
+            silent_for >= FITFUL_SHUT_OUT_MS
+                && env.slowness_ms(peer) == 0
+                && !env.starts.saved.history.is_shut_out(peer)
+                && !replicas.all().any(|it| needs_it(it.state.latest()))
+        };
         if silent_for >= patience
             && approvers_answered_at > Some(now - silent_for)
-            && !env.expects(peer)
+            && (!env.expects(peer) || has_had_its_time())
             && !env.starts.noted_at.contains_key(&peer)
         {
             env.starts.shut_out(peer);

@@ -10,4 +10,4 @@
 
 **Test.** The scenario `also_if_its_leader_is_back_before_the_doubt_is_logged`, and the planted bug `ignore-later-doubt`.
 
-**Left.** What it has set aside is known only in memory, so a restart in the few hundred milliseconds before the doubt still loses the report.
+**And then.** What it had set aside was known only in memory, so a restart before the doubt still lost the report. A node now reads its kept writes as it starts. `also_if_it_then_restarts` failed before that.

@@ -12,4 +12,4 @@ Its entry 5 had the same position. What a copy keeps and reports goes by terms, 
 
 **Test.** The scenario `also_if_the_old_disk_has_forgotten_its_leaders_election`, and the planted bug `reuse-forgotten-term`. The fault test is unchanged.
 
-**Left.** If the same backup is restored and vouched for twice, with a different copy down each time, both leaps end at the same term.
+**And then.** If the same backup was restored and vouched for twice, with a different copy down each time, both leaps ended at the same term. A leap is now a random one of 4,096 multiples of that length. `an_old_disk_that_is_vouched_for_twice_begins_different_terms` failed before.

@@ -168,6 +168,10 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     );
     let number = update_file(&access, &mut panel)?.lineage.newest().number;
     waits::outlast_old_keys(&was, ledger.map().charter());
+    if matches!(&proposal.decisions[..], [Entry::Amendment(it)] if it.value == base.map().charter().successor())
+    {
+        waits::outlast_settlements(&mut panel, ledger.head().height, started + within)?;
+    }
     let (height, in_force) = (ledger.head().height, ledger.map().charter().number >= number);
     if json {
         say_json(&json!({ "in_force": in_force, "charter": number, "log_height": height }));

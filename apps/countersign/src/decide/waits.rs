@@ -4,14 +4,15 @@
 //! cloned it. If their decision let other copies go on in that time, both sides would acknowledge writes.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use countersign_chain::{Ledger, Lineage};
 use countersign_node::Node;
 use countersign_rules::Map;
-use countersign_types::status::NodeStatus;
-use countersign_types::{Charter, Millis, ProcessId, Role, vouch};
+use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::wire::health::HEARTBEAT_MS;
+use countersign_types::{Charter, Height, Millis, ProcessId, Role, vouch};
 
 use crate::inspect::{Overview, Panel};
 use crate::output::note;
@@ -33,6 +34,32 @@ pub fn outlast_old_keys(was: &Charter, next: &Charter) {
     if takes_from_a_router(was, next) {
         wait(Node::KEYS_LAPSE_MS, "nodes refuse what a router's old key or right has sealed");
     }
+}
+
+/// After `draft acknowledge` is logged. It withdraws no settlement that a range's log has, so it has not done its job while
+/// any may be there.
+pub fn outlast_settlements(panel: &mut Panel, height: Height, deadline: Instant) -> Result<()> {
+    loop {
+        let nodes = Overview::ask(panel)?.merged.nodes;
+        let names = Vec::from_iter(nodes.iter().filter(|it| may_settle(it, height)).map(|it| &it.name[..]));
+        if names.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "it is in force, but a settlement that was submitted before may still take effect through {}; submit it \
+             again once their ranges serve, and see `countersign disputes`",
+            names.join(" ")
+        );
+        thread::sleep(Duration::from_millis(HEARTBEAT_MS / 4));
+    }
+}
+
+/// By its last heartbeat. A node takes no withdrawn settlement once it has the block at `height`, nor any while it is dead.
+fn may_settle(node: &NodeStatus, height: Height) -> bool {
+    let may_take =
+        node.stats.disputed_versions > 0 && node.log_height < height && node.state != NodeState::Dead;
+    node.stats.is_settling || may_take
 }
 
 fn wait(time_ms: Millis, until: &str) {
@@ -143,6 +170,18 @@ mod tests {
             [26_000, 0, 30_000]
         );
         assert_eq!(wait_ms(vouch::ticket(7, 0), (7, 0)), 0);
+    }
+
+    #[test]
+    fn a_withdrawal_waits_for_nodes_that_have_a_settlement_or_could_still_take_one() {
+        let waits = |(state, log_height, disputed_versions, is_settling)| {
+            let mut node = NodeStatus { state, log_height, ..NodeStatus::default() };
+            (node.stats.disputed_versions, node.stats.is_settling) = (disputed_versions, is_settling);
+            may_settle(&node, 7)
+        };
+        let (up, dead) = (NodeState::default(), NodeState::Dead);
+        assert_eq!([(up, 6, 1, false), (up, 7, 1, true), (dead, 6, 1, true)].map(waits), [true; 3]);
+        assert_eq!([(up, 6, 0, false), (up, 7, 1, false), (dead, 6, 1, false)].map(waits), [false; 3]);
     }
 
     #[test]

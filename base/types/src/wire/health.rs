@@ -289,6 +289,8 @@ pub struct NodeStats {
     pub owing: Option<(u64, u32)>,
     /// The disputed rows of which it has a version.
     pub disputed_versions: u32,
+    /// Whether one of its logs has a settlement that is yet to be applied.
+    pub is_settling: bool,
     /// Whether it keeps writes that a range went on without, and that a client may have been told of.
     pub keeps_dropped_writes: bool,
 }

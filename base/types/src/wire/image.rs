@@ -143,5 +143,6 @@ pub struct Listing {
     pub next: Option<Cursor>,
     /// From the image's summary, in the first piece only.
     pub ceilings: Floors,
+    pub resolved_below: u64,
     pub keeping: Option<u64>,
 }

@@ -170,7 +170,10 @@ impl EntryCheck<'_> {
                     DisputeStep::Forget(floors) if disputed::may_forget(floors, self.env) => {
                         return Verdict::Accept;
                     }
-                    DisputeStep::Forget(_) => return Verdict::Refuse,
+                    DisputeStep::StopBelow(floor) if *floor <= disputed::highest_floor(self.env) => {
+                        return Verdict::Accept;
+                    }
+                    DisputeStep::Forget(_) | DisputeStep::StopBelow(_) => return Verdict::Refuse,
                     DisputeStep::Settle(settlement) => settlement,
                 };
                 let charter = settlement.value.charter;

@@ -8,6 +8,7 @@ use countersign_types::wire::health::NodeStats;
 use super::Node;
 use crate::executor::Executor;
 use crate::restart;
+use crate::scrub::disputes;
 use crate::transfer::single_source;
 
 impl Node {
@@ -50,6 +51,7 @@ impl Node {
             counted.short_of_sources += u32::from(replica.lacks_a_source(env));
             counted.short_of_witnesses +=
                 u32::from(env.starts.awaits_witnesses(env.me, &copy.latest().voters));
+            counted.is_settling |= disputes::is_settling(copy);
             counted.leaders += u32::from(copy.serves());
             counted.snapshots.extend(replica.open_snapshots());
             if !copy.summary.closed.is_empty() && copy.serves() {

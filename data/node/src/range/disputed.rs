@@ -54,20 +54,24 @@ pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'stati
 }
 
 /// A range that forgot all numbers would take no write again.
+pub fn highest_floor(env: &Env) -> u64 {
+    last_floor(env.chain.charter().number)
+}
+
 pub fn may_forget(floors: &Floors, env: &Env) -> bool {
-    floors.are_within(last_floor(env.chain.charter().number))
+    floors.are_within(highest_floor(env))
 }
 
 /// For a leader. A follower may have listed any floors.
 pub fn forgettable(mut floors: Floors, env: &Env) -> Floors {
-    floors.limit(last_floor(env.chain.charter().number));
+    floors.limit(highest_floor(env));
     floors
 }
 
 /// Returns the rows that a settlement has decided, which the caller must write.
 pub fn apply(step: &DisputeStep, summary: &mut Summary, out: &mut Actions) -> Vec<Ruling> {
     let shedding = summary.shedding();
-    let Summary { applied, disputes, shape, sessions, history, resolved, meaning, .. } = summary;
+    let Summary { applied, disputes, shape, sessions, history, resolved, .. } = summary;
     let mut open = |opened: &mut dyn Iterator<Item = Dispute>| {
         for dispute in opened.take(2 * MAX_DISPUTES).filter(|it| is_within(&shape.span, &it.row)) {
             if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
@@ -87,10 +91,10 @@ pub fn apply(step: &DisputeStep, summary: &mut Summary, out: &mut Actions) -> Ve
         DisputeStep::Forget(floors) => {
             sessions.forget(floors, shedding);
             history.forgot_below = history.forgot_below.max(floors.highest());
-            // Those names come from replies, and so may differ too.
-            if *meaning > kv::FIRST_MEANING {
-                resolved.raise(floors.highest());
-            }
+            Vec::new()
+        }
+        DisputeStep::StopBelow(floor) => {
+            resolved.raise(*floor);
             Vec::new()
         }
         DisputeStep::Settle(settlement) => {

@@ -71,9 +71,13 @@ fn given_up(copy: &State, position: Position, payload: Payload) -> Option<(Given
         }
         _ => return None,
     };
-    let row = written.effects.iter().find(|it| it.space != Space::Past && written.client.is_some())?;
-    let row = kv::describe_row(row.space, &row.key);
+    let row = first_row(&written)?;
     Some((GivenUp::Write(position, written), row))
+}
+
+fn first_row(written: &Written) -> Option<String> {
+    let row = written.effects.iter().find(|it| it.space != Space::Past && written.client.is_some())?;
+    Some(kv::describe_row(row.space, &row.key))
 }
 
 impl Dropped {
@@ -260,6 +264,25 @@ impl Tail {
     /// The copy no longer leads this term, and is about to drop the replies that it holds.
     pub fn note_deposed(&mut self, term: Term, answers: &Answers) {
         self.answered = Position { term, index: answers.answered_through() };
+    }
+
+    /// Takes up a write that it had set aside before its node started, in case a doubt of its term is yet to come.
+    pub fn recall(&mut self, copy: &State, what: &GivenUp) {
+        let (at, row) = match what {
+            GivenUp::Write(at, written) => (*at, first_row(written).unwrap_or_default()),
+            GivenUp::Command(at, command) => (*at, check::command_subject(command)),
+            _ => return,
+        };
+        if copy.summary.history.doubts(&(at.term..at.term.saturating_add(1))) {
+            return;
+        }
+        self.dropped.take_if(|it| it.last.term != at.term);
+        let dropped = self.dropped.get_or_insert_default();
+        if dropped.first_write.is_none_or(|first| at.index < first) {
+            (dropped.first, dropped.first_write, dropped.first_row) = (at.index, Some(at.index), row);
+        }
+        dropped.last = dropped.last.max(at);
+        (dropped.answered_through, dropped.writes) = (dropped.last.index, dropped.writes + 1);
     }
 
     /// It has applied a doubt, which may have been logged only after it had set its writes aside.

@@ -2,6 +2,7 @@
 
 use countersign_raft::{Appended, Index, Term};
 use countersign_types::disk::Lsn;
+use countersign_types::dispute::GivenUp;
 use countersign_types::order::{Seat, Shape, Statement};
 use countersign_types::{ProcessId, Version};
 
@@ -149,6 +150,10 @@ impl Replica {
     pub fn unsigned_wait(&self, env: &Env) -> Option<&Wait> {
         let waits = [self.images.unsigned_wait(&self.state, env), self.seconds.unsigned_wait(env)];
         waits.into_iter().flatten().max_by_key(|wait| wait.since_ms)
+    }
+
+    pub fn recall(&mut self, what: &GivenUp) {
+        self.tail.recall(&self.state, what);
     }
 
     pub fn lacks_a_source(&self, env: &Env) -> bool {

@@ -188,7 +188,9 @@ impl Replica {
 /// used such a term again, the voter would take other entries for its own, and drop its writes without keeping them.
 fn pass_forgotten_terms(raft: &mut Raft<Verified>, env: &Env) {
     if raft.known_leader().is_none() {
-        raft.observe_term(raft.term().saturating_add(FORGOTTEN_TERMS), env);
+        // The same disk may have been put back and vouched for before, and then it has forgotten that leap too.
+        let leap = FORGOTTEN_TERMS * (1 + env.random() % FORGOTTEN_TERMS);
+        raft.observe_term(raft.term().saturating_add(leap), env);
     }
 }
 

@@ -18,6 +18,7 @@ use super::search::Found;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
+use crate::range::payload::Payload;
 use crate::range::state::State;
 use crate::range::{check, disputed};
 use crate::work::scheduler::Duty;
@@ -29,6 +30,8 @@ pub struct Disputes {
     suspected_at: Index,
     /// Its latest entry about disputes.
     logged: Index,
+    /// The settlement that it logs once that entry is applied, and when it was last asked to.
+    asked: Option<Box<(Endorsed<Settlement>, Millis)>>,
     report_at: Millis,
     reports: usize,
 }
@@ -48,7 +51,7 @@ impl Disputes {
     pub fn open(
         &mut self,
         copy: &mut State,
-        Found { at, mut rows, ceilings }: Found,
+        Found { at, mut rows, ceilings, resolved_below }: Found,
         env: &Env,
         out: &mut Actions,
     ) {
@@ -68,12 +71,16 @@ impl Disputes {
         } else if rows.is_empty() && ceilings != Floors::default() {
             out.report(check::difference(copy, "repeated writes, whose replies they now forget"));
             self.log(copy, DisputeStep::Forget(disputed::forgettable(ceilings, env)), out);
+            if resolved_below > 0 {
+                self.log(copy, DisputeStep::StopBelow(resolved_below.min(disputed::highest_floor(env))), out);
+            }
         }
         (self.suspects, self.suspected_at) = (rows, copy.raft.log().last().index);
         out.need(Duty::TickLater);
     }
 
-    /// The caller has checked the settlement.
+    /// The caller has checked the settlement. No entry can be taken back, so an empty one first shows that the range can
+    /// commit. Otherwise the settlement could lie in this log until long after operators had given it up.
     pub fn settle(
         &mut self,
         copy: &mut State,
@@ -81,17 +88,29 @@ impl Disputes {
         env: &Env,
         out: &mut Actions,
     ) {
+        if settlement.value.rulings.iter().any(|(dispute, _)| copy.summary.disputes.contains(dispute)) {
+            self.asked = Some(Box::new((settlement.clone(), env.now())));
+            if self.logged <= copy.applied() && copy.may_log_upkeep(env) {
+                self.log(copy, DisputeStep::Begin(Vec::new()), out);
+            }
+        }
+    }
+
+    fn log_settlement(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
+        let Some(asked) = self.asked.take_if(|_| self.logged <= copy.applied()) else { return };
+        let (settlement, asked_at) = *asked;
         let rulings = settlement.value.rulings.iter();
         let mut decided = rulings.map(|(dispute, _)| dispute).filter(|it| copy.summary.disputes.contains(it));
-        let Some(Dispute { row, .. }) = decided.next().filter(|_| self.logged <= copy.applied()) else {
-            return;
-        };
-        if copy.may_log_upkeep(env) {
+        let Some(Dispute { row, .. }) = decided.next() else { return };
+        if env.now() - asked_at < SETTLE_WITHIN_MS
+            && !env.chain.charter().voids_drafts_on(settlement.value.charter)
+            && copy.may_log_upkeep(env)
+        {
             let (count, first) = (1 + decided.count(), kv::describe_row(row.space, &row.key));
             let detail =
                 format!("operators have decided what disputed rows hold: {count}, the first being {first}");
             out.report(copy.report(Kind::DisputeSettled, None, detail));
-            self.log(copy, DisputeStep::Settle(settlement.clone()), out);
+            self.log(copy, DisputeStep::Settle(settlement), out);
         }
     }
 
@@ -100,7 +119,8 @@ impl Disputes {
     }
 
     /// Its latest entry about disputes has been applied.
-    pub fn note_applied(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+    pub fn note_applied(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
+        self.log_settlement(copy, env, out);
         self.report_at = 0;
         self.tick(copy, false, env, out);
     }
@@ -121,4 +141,13 @@ impl Disputes {
             out.need(Duty::TickLater);
         }
     }
+}
+
+/// Whether the copy's log has a settlement that it has yet to apply.
+pub fn is_settling(copy: &State) -> bool {
+    let settles = |action: &Entered<_>| matches!(action, Entered::Dispute(it) if matches!(**it, DisputeStep::Settle(_)));
+    !copy.summary.disputes.is_empty()
+        && copy
+            .payloads_after(copy.applied().max(copy.raft.log().base().index))
+            .any(|it| matches!(it, Some(Payload::Other(action)) if settles(&action)))
 }

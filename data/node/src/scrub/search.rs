@@ -35,6 +35,8 @@ pub struct Found {
     pub rows: Vec<Cursor>,
     /// Above all the writes that any holder remembers.
     pub ceilings: Floors,
+    /// Above all the transactions that any has resolved.
+    pub resolved_below: u64,
 }
 
 impl Search {
@@ -71,7 +73,10 @@ impl Search {
         let all = self.listings.iter().map(|(_, listing)| listing.as_ref()).collect::<Option<Vec<_>>>()?;
         let (rows, next) = differences(&all);
         self.found.rows.extend(rows);
-        all.iter().for_each(|listing| self.found.ceilings.raise(&listing.ceilings));
+        for listing in &all {
+            self.found.ceilings.raise(&listing.ceilings);
+            self.found.resolved_below = self.found.resolved_below.max(listing.resolved_below);
+        }
         // What a copy remembers of its list of snapshots counts as part of that row.
         if all.iter().any(|listing| listing.keeping != all[0].keeping) {
             let key = Bytes::copy_from_slice(&kv::snapshot::list_key(&copy.shape().span));
@@ -118,7 +123,7 @@ mod tests {
         let place = |it: &[u8]| Cursor { key: vec![it[0]].into(), ..Cursor::START };
         let rows = rows.as_bytes().chunks(3).map(|it| (place(it), Hash([it[1]; 32]))).collect();
         let (from, next) = (Cursor::START, next.map(|it| place(it.as_bytes())));
-        Listing { nonce: 0, from, rows, next, ceilings: Floors::default(), keeping: None }
+        Listing { nonce: 0, from, rows, next, ceilings: Floors::default(), resolved_below: 0, keeping: None }
     }
 
     #[test]

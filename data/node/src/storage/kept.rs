@@ -82,6 +82,19 @@ impl Keep {
         }
     }
 
+    /// Visits the dropped writes that no report has covered, oldest first.
+    pub fn visit_unreported(
+        &self,
+        store: &mut dyn Store,
+        mut visit: impl FnMut(Kept),
+    ) -> Result<(), DiskError> {
+        let span = between(Series::Writes, self.runs[Series::Writes as usize].pinned, u64::MAX);
+        store.scan(Space::Kept, &span, false, &mut |_, value| {
+            value.and_then(|it| codec::decode(it).ok()).into_iter().for_each(&mut visit);
+            true
+        })
+    }
+
     pub fn has_pinned(&self) -> bool {
         self.runs.iter().any(|run| run.pinned > 0)
     }

@@ -309,9 +309,10 @@ impl Source {
             };
             let rows =
                 codec::decode_each(&items).expect("it was encoded here").into_iter().map(listed).collect();
+            let resolved_below = summary.as_ref().map_or(0, |it| it.resolved.ceiling());
             let (ceilings, keeping) =
                 (sessions.map(|it| it.ceilings()).unwrap_or_default(), summary.and_then(|it| it.keeping));
-            Ok(Listing { nonce, from, rows, next, ceilings, keeping })
+            Ok(Listing { nonce, from, rows, next, ceilings, resolved_below, keeping })
         };
         Some(Task::new(Queue::Comparison, list).at(&image.contents.view))
     }

@@ -277,8 +277,48 @@ fn also_if_the_old_disk_has_forgotten_its_leaders_election() {
     assert!(is_reported(cluster, [keeper, down, restored]));
 }
 
+/// Only the doubter's own memory could tell it which terms it has passed over before.
+#[test]
+fn an_old_disk_that_is_vouched_for_twice_begins_different_terms() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([restored, one, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.write("k");
+    cluster.voters().into_iter().for_each(|node| cluster.lose_power(node));
+    let put_back = Vec::from_iter(approvers.into_iter().chain([restored]));
+    let backups = Vec::from_iter(put_back.iter().map(|&id| cluster.disk(id).image()));
+    let terms = [one, other].map(|fellow| {
+        for (&id, backup) in put_back.iter().zip(&backups) {
+            cluster.lose_power(id);
+            cluster.disk(id).restore(backup);
+            cluster.start(id);
+        }
+        cluster.start(fellow);
+        let starts = [restored, fellow].map(|node| (node, cluster.start_id(node)));
+        let others = [Role::Coordinator, Role::Router].map(|role| cluster.with_role(role)).concat();
+        others.into_iter().for_each(|id| cluster.crash(id));
+        cluster.amend(|charter| charter.vouched_starts = starts.into());
+        cluster.settle();
+        let term = cluster.copy(fellow, FIRST).unwrap().term;
+        cluster.lose_power(fellow);
+        cluster.lose(|_| true);
+        cluster.run(100);
+        cluster.heal();
+        term
+    });
+    assert_ne!(terms[0], terms[1]);
+}
+
 #[test]
 fn also_if_its_leader_is_back_before_the_doubt_is_logged() {
+    return_before_the_doubt(false);
+}
+
+#[test]
+fn also_if_it_then_restarts() {
+    return_before_the_doubt(true);
+}
+
+fn return_before_the_doubt(restarts: bool) {
     let (mut cluster, [leader, _, doubter]) = strand_a_write(3, 0);
     let router = cluster.with_role(Role::Router)[1];
     // As a leader it would tell itself.
@@ -295,6 +335,10 @@ fn also_if_its_leader_is_back_before_the_doubt_is_logged() {
     cluster.start(leader);
     cluster.settle();
     cluster.run(1_000);
+    if restarts {
+        cluster.restart(leader);
+        cluster.settle();
+    }
     assert!(!cluster.reported.contains(&Kind::WritesDropped));
     cluster.lose(move |sent| sent.touches(router));
     cluster.run_until("it was reported", |it| it.reported.contains(&Kind::WritesDropped));
@@ -401,4 +445,32 @@ fn a_withdrawn_settlement_deletes_nothing() {
     let settlement = ruling(&cluster, &dispute, Some("k"));
     settle(&mut cluster, settlement);
     assert_eq!(cluster.ask(0, Command::One(Op::Get { key: bytes("k") })), found("k"));
+}
+
+/// The leader is cut off from its followers as it gets the settlement, and perhaps from the approvers too.
+#[test]
+fn a_settlement_that_its_range_could_not_take_does_not_outlive_its_withdrawal() {
+    for hears_approvers in [true, false] {
+        let mut cluster = Cluster::new(3, 1);
+        let dispute = dispute(&mut cluster, Space::Data, b"k");
+        let mut voters = cluster.voters();
+        voters.sort_by_key(|&node| cluster.copy(node, FIRST).unwrap().leads);
+        let [down, follower, leader] = voters;
+        cluster.crash(down);
+        cluster.run(1_000);
+        let router = cluster.with_role(Role::Router)[0];
+        cluster.lose(move |sent| {
+            sent.touches(leader)
+                && if hears_approvers { sent.touches(follower) } else { !sent.touches(router) }
+        });
+        let withdrawn = ruling(&cluster, &dispute, None);
+        settle(&mut cluster, withdrawn);
+        cluster.run(3_000);
+        cluster.amend(|_| ());
+        cluster.lose(move |sent| sent.to == leader && matches!(sent.message, Message::Chain(_)));
+        cluster.run(2_000);
+        cluster.heal();
+        cluster.write("a");
+        assert_refused(&mut cluster, "k");
+    }
 }

@@ -155,3 +155,20 @@ fn nor_if_the_range_holds_much_data() {
 fn known_issue_a_reboot_waits_beside_a_voter_whose_log_hung_only_a_second_before() {
     reboot_after_an_idle_log_has_hung_for(1, 1_000);
 }
+
+#[test]
+fn a_reboot_does_not_wait_for_a_voter_that_had_paused_once_before_it_failed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, node, failing] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.run(11_000);
+    cluster.stall(&[failing], 1_000, |_| ());
+    cluster.run(4_000);
+    cluster.write("a");
+    cluster.paused.insert(failing);
+    cluster.run(1_000);
+    cluster.lose_power(node);
+    cluster.start(node);
+    cluster.run(2_000);
+    cluster.assert_holds("a");
+}

@@ -3,6 +3,7 @@
 use countersign_kv::locks::rows::is_outcome;
 use countersign_types::ProcessId;
 use countersign_types::disk::{Space, Store};
+use countersign_types::transaction::Name;
 
 use crate::altered::has_manifest;
 use crate::cluster::{Cluster, FIRST};
@@ -56,5 +57,18 @@ fn a_voter_gets_its_image_after_an_altered_outcome_was_resolved() {
         cluster.describe(),
         cluster.details
     );
+    cluster.settle();
+}
+
+/// Names go by dates, and the numbers of writes do not.
+#[test]
+fn so_does_one_whose_holders_differ_in_a_name_above_all_their_writes() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, altered, behind] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("a");
+    let name = Name { number: (cluster.now.unix_ms + 3_600_000) * 1_000, driver: Default::default() };
+    cluster.node_mut(altered).resolved_mut(FIRST).unwrap().insert(name);
+    cluster.heal();
     cluster.settle();
 }
