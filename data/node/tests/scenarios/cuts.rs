@@ -251,11 +251,15 @@ fn a_leader_opens_no_snapshot_on_a_list_that_a_settlement_is_about_to_replace() 
     // A leader with an open order opens a snapshot without waiting for a write.
     cluster.drain(drained);
     cluster.run(1_000);
-    cluster.lose(move |sent| sent.to == leader && matches!(sent.message, Message::Replica(_)));
     let rulings = vec![(dispute, Some(bytes("\x09\0")))];
     let settlement = Settlement { charter: cluster.map().charter().number, rulings };
     cluster.inquire(&Inquiry::Settle(cluster.keys.endorse(settlement)));
+    // An empty entry comes before the settlement.
+    let index = cluster.copy(leader, FIRST).unwrap().last.index + 2;
+    cluster.run_until("it logged the settlement", |it| it.copy(leader, FIRST).unwrap().last.index == index);
+    cluster.lose(move |sent| sent.to == leader && matches!(sent.message, Message::Replica(_)));
     cluster.deliver_all();
+    assert_eq!(cluster.copy(leader, FIRST).unwrap().applied.index, index - 1);
     let resumes = hold(&mut cluster);
     ask(&mut cluster, &resumes);
     cluster.run(100);
