@@ -24,6 +24,8 @@ pub struct Link {
     /// By its own account it is slow, or has lately been.
     pub on_probation: bool,
     pub opinions: Option<Opinions>,
+    /// It may have lacked the router's charter, and so its key, for requests with lower numbers.
+    pub may_lag_below: u64,
     /// Ticks without a sign of life while one was expected.
     silent_ticks: u32,
     /// These count down from its last sign of life, and from the last failure of one of its ranges.

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, OpenError, Start, Touched};
+use countersign_types::Height;
+use countersign_types::block::Head;
 use countersign_types::command::Reply;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Said, take_response};
@@ -73,8 +75,8 @@ pub struct Router {
     pub(crate) challenges: u64,
     /// The highest that has been confirmed to it.
     pub(crate) stamp: Stamp,
-    /// The charter's number, and the first request that can have been sent under no other.
-    pub(crate) charter_since: (u32, u64),
+    /// The charter's number, and the first height at which the router's map had it. A charter can come before its block.
+    charter_since: (u32, Height),
     /// Those of the write that is being sealed.
     pub(crate) tags: Vec<u8>,
     /// The next number at the last flush that left no request waiting.
@@ -370,12 +372,25 @@ impl Router {
         self.chain.charter().role(id) == Some(Role::Node)
     }
 
+    fn hear(&mut self, now: Now, from: Peer, head: Head, out: &mut Outbox) {
+        self.chain.note_head(now, from, head, out);
+        self.links.hear(from.id);
+        if head.height >= self.charter_since.1 {
+            let below = &mut self.links[from.id].may_lag_below;
+            *below = self.table.next_number().min(*below);
+        }
+    }
+
     /// Catches up with whatever the chain client has applied.
     fn follow_map(&mut self) {
         self.links.cover(self.chain.charter().members.len(), self.share);
         self.leases.make_room(self.chain.charter().members.len());
         if self.charter_since.0 != self.chain.charter().number {
-            self.charter_since = (self.chain.charter().number, self.table.next_number());
+            self.charter_since = (self.chain.charter().number, Height::MAX);
+            self.links.nodes().for_each(|node| self.links[node].may_lag_below = u64::MAX);
+        }
+        if self.chain.map().charter().number == self.charter_since.0 {
+            self.charter_since.1 = self.charter_since.1.min(self.chain.head().height);
         }
         let touched = self.chain.take_touched();
         let map = self.chain.map();
@@ -399,16 +414,14 @@ impl Machine for Router {
                 self.follow_map();
             }
             Message::Client(ClientMessage::Responses { head, responses }) if self.is_node(from.id) => {
-                self.chain.note_head(now, from, head, out);
-                self.links.hear(from.id);
+                self.hear(now, from, head, out);
                 self.links[from.id].asked_ms = None;
                 self.handle_responses(now, from.id, responses.bytes());
             }
             Message::Health(HealthMessage::Pong { sent_ms, head, healthy, isolation, .. })
                 if self.is_node(from.id) =>
             {
-                self.chain.note_head(now, from, head, out);
-                self.links.hear(from.id);
+                self.hear(now, from, head, out);
                 self.links[from.id].on_probation = isolation.on_probation;
                 match sent_ms.map(|ms| self.links.is_far_behind(ms, now.steady_ms)) {
                     Some(false) if healthy => self.regain(now, from.id),

@@ -85,11 +85,15 @@ impl Router {
             spoiled = None;
         }
         let earlier = std::mem::replace(&mut pending.trouble_mut().spoiled, spoiled.map(|it| (leader, it)));
-        // A follower that lags behind a change of keys can spoil the confirmation for a read, but takes no such write.
-        // One that it took before the change keeps the confirmation that it had then.
+        // An honest follower that lags behind a change of keys confirms for the old key. A ping shows whether it still does.
+        let may_lag = |node| number < self.links[node].may_lag_below;
         let is_second = pending.command.writes
-            && number >= self.charter_since.1
-            && spoiled.zip(earlier).is_some_and(|(one, (by, other))| by == leader && one != other);
+            && spoiled.zip(earlier).is_some_and(|(one, (by, other))| {
+                by == leader && one != other && !may_lag(one) && !may_lag(other)
+            });
+        if let Some(node) = spoiled.filter(|&node| may_lag(node)) {
+            self.links[node].is_doubted = true;
+        }
         if confirmations.is_empty() || is_second {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();
             let (kind, range, evidence) = (Kind::FalseAnswer, Some(pending.range), Evidence::Observed);

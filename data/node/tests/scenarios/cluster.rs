@@ -489,6 +489,7 @@ impl Cluster {
     pub fn wake(&mut self, router: usize) {
         let (to, head) = (self.with_role(Role::Router)[router], self.router(router).chain().head());
         for node in self.with_role(Role::Node) {
+            let head = self.node(node).map_or(head, |it| it.chain().head());
             let message = ClientMessage::Responses { head, responses: Vec::new().into() }.into();
             self.deliver(Sent { from: node.into(), to, message });
         }

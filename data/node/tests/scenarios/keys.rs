@@ -284,8 +284,7 @@ fn is_the_leader_accused(has_missed_the_key: bool) -> bool {
 
 /// That one takes the write because two voters hold it, and confirms it for the old key. So both confirmations are bad.
 #[test]
-#[should_panic(expected = "an honest leader is accused")]
-fn known_issue_a_liar_cannot_have_its_leader_accused_while_a_follower_lacks_a_routers_new_key() {
+fn a_liar_cannot_have_its_leader_accused_while_a_follower_lacks_a_routers_new_key() {
     assert!(!is_the_leader_accused(false));
     assert!(!is_the_leader_accused(true), "an honest leader is accused");
 }
