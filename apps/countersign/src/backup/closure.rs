@@ -289,11 +289,15 @@ impl<'a> Closure<'a> {
     /// A range that is set back may have them again. So it counts each pass in the stage, and ends with one that finds nothing.
     async fn erase(&self, span: &Span, mut closed: Vec<Closed>, stage: Stage) -> Result<Stage> {
         let target = self.selection.target();
+        // A restore under a prefix brings no ids, so those that are there stay.
+        let is_own = |item: &Item| match item.id {
+            Some(_) => self.selection.under.is_empty(),
+            None => target.contains(&item.key),
+        };
         let erase = async |(span, _): Staged| {
             let (mut pieces, mut count) = (std::pin::pin!(self.cluster.export(span, None)), 0);
             while let Some(piece) = pieces.try_next().await? {
-                let own =
-                    piece.items.into_iter().filter(|item| item.id.is_some() || target.contains(&item.key));
+                let own = piece.items.into_iter().filter(is_own);
                 let names: Vec<_> = own.map(|item| Item { value: None, ..item }).collect();
                 count += names.len();
                 self.delete(&names).await?;

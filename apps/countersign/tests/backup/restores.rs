@@ -233,3 +233,19 @@ fn a_restore_counts_what_it_restored_and_nothing_is_an_error() {
         [2, 0, 17, 1].map(Some)
     );
 }
+
+#[test]
+fn a_restore_under_a_prefix_leaves_the_ids_that_are_there() {
+    let cluster = cluster(1, &[]);
+    let (place, mut client) = (cluster.scratch().join("backup"), cluster.client());
+    call(&mut client, "SET {ann} 1");
+    create(&cluster, &place, &[]).unwrap();
+    for (under, key) in [("{old}", "{old}paid"), ("old/", "old/paid")] {
+        let payment = format!("ONCE 1 INCRBY {key} 5");
+        call(&mut client, &payment);
+        call(&mut client, &format!("DEL {key}"));
+        restore(&cluster, &place, &["--prefix={ann}", &format!("--under={under}")]).unwrap();
+        call(&mut client, &payment);
+        assert_eq!(call(&mut client, &format!("GET {key}")), Reply::Nil, "{key} was paid twice");
+    }
+}
