@@ -226,10 +226,16 @@ impl Standby<'_> {
         let mut reached = self.take_over(PROMOTING).await?;
         let end = self.archive.number_at(End::Newest).await?;
         while Some(reached.number) < end {
-            let next = match self.whole_next(&reached).await {
+            let next = self.whole_next(&reached).await.and_then(|next| match next.gap() {
+                Some(_) => bail!("the feed has a gap at {}", describe(&next)),
+                None => Ok(next),
+            });
+            let next = match next {
                 Ok(next) => next,
-                Err(error) if after.is_some() => return Err(error),
-                // Unlike a gap, this may pass. The slip's name keeps a later run from giving up more than operators saw.
+                Err(error) if after.is_some() => {
+                    bail!("{error:#}; to lose all from there on, leave out --after")
+                }
+                // The slip's name keeps a later run from giving up more than operators saw.
                 Err(error) => {
                     let loss = format!("{error:#}, which loses all after {}", describe(&reached));
                     allowed.check(&[Slip::new(format!("loss-after-{}", reached.beat), &loss)])?;
@@ -237,12 +243,6 @@ impl Standby<'_> {
                     break;
                 }
             };
-            if next.gap().is_some() {
-                let gap = format!("the feed has a gap at {}", describe(&next));
-                ensure!(after.is_none(), "{gap}; to lose all from there on, leave out --after");
-                note(format_args!("warning: {gap}, so all from there on is lost"));
-                break;
-            }
             reached = self.replay(next).await?;
         }
         if let Some(awaited) = awaited {

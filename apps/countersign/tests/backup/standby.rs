@@ -168,8 +168,15 @@ fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
         standby.ask(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())]),
         "has a gap",
     );
-    standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap();
+    promote_with_loss(&standby, &feed, &signer);
     assert_eq!(listing(&standby), before);
+}
+
+/// Expects a refusal, and then allows the loss that it names.
+fn promote_with_loss(standby: &Cluster, feed: &str, signer: &str) {
+    let refusal = standby.ask::<Value>(&["standby", "promote", feed, signer]).unwrap_err();
+    let name = refusal.split_whitespace().find(|it| it.starts_with("loss-after-")).expect(&refusal);
+    standby.ask::<Value>(&["standby", "promote", feed, signer, "--allow", name]).unwrap();
 }
 
 #[test]
@@ -261,9 +268,7 @@ fn a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one() {
     [manifests.iter().min(), manifests.iter().max()]
         .iter()
         .for_each(|it| fs::write(it.unwrap(), "damaged").unwrap());
-    let refusal = standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap_err();
-    let name = refusal.split_whitespace().find(|it| it.starts_with("loss-after-")).expect(&refusal);
-    standby.ask::<Value>(&["standby", "promote", &feed, &signer, "--allow", name]).unwrap();
+    promote_with_loss(&standby, &feed, &signer);
 }
 
 #[test]
