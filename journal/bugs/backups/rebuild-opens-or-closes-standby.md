@@ -12,6 +12,6 @@
 
 **Not done.** The follower could close the open keys itself. But the two cases look alike to it, and in the second it would close a cluster that is in use. Replaying to the archive's end could repeat writes that clients have sent again.
 
-**Left.** If no copy of any of a standby's ranges is left, no node knows that it was one.
+**With no copy left of any range,** no node knows that it was a standby, and the rebuild opened it (`standby-with-no-copy-opened-by-rebuild`). Heartbeats now say whether a node has a standby's copy, and approvers keep a lost node's last. If they have restarted too, the tool cannot tell, and asks. The test is `with_no_copy_left_only_the_lost_nodes_last_word_shows_that_it_was_no_standby`.
 
 **What failed.** The first fix learnt of the standby only from leaders' reports, and its tester took every range's majority away (`leaderless-standby-opened-by-rebuild`). The surviving copies now say so too.

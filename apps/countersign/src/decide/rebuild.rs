@@ -76,7 +76,7 @@ pub fn draft(
          copies wait for one, sign `draft vouch` where `countersign status` offers that, and otherwise {GIVE_UP}"
     );
     *findings = survey.assess(&ranges);
-    findings.slips.extend(survey.opened(&ranges, is_standby(panel)?));
+    findings.slips.extend(survey.opened(&ranges, is_standby(panel)?, was_standby(panel)?));
     findings.slips.extend(torn(access, panel, (map, &next))?);
     let steps = survey.steps(&ranges).into_iter().map(|ranges| Entry::Rebuild(unsigned(Rebuild { ranges })));
     let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
@@ -97,7 +97,7 @@ pub fn recheck(access: &Access, panel: &mut Panel, map: &Map, decisions: &[Entry
     let ranges: Vec<_> = named.iter().map(|&(range, _)| range).collect();
     let survey = Survey::take(access, panel, (map, next), &ranges)?;
     let mut slips = survey.assess(&named).slips;
-    slips.extend(survey.opened(&named, is_standby(panel)?));
+    slips.extend(survey.opened(&named, is_standby(panel)?, was_standby(panel)?));
     slips.extend(torn(access, panel, (map, next))?);
     Ok(slips)
 }
@@ -108,6 +108,12 @@ fn is_standby(panel: &mut Panel) -> Result<Option<bool>> {
     let is_open =
         overview.nodes.iter().any(|it| it.state == NodeState::Live && it.stats.leaders > it.stats.restoring);
     Ok(overview.followed_ms().map(|_| true).or(is_open.then_some(false)))
+}
+
+/// What all nodes said of that when the approvers last heard them, lost ones included.
+fn was_standby(panel: &mut Panel) -> Result<Option<bool>> {
+    let nodes = &Overview::ask(panel)?.nodes;
+    Ok(nodes.iter().filter(|it| it.stats.copies > 0).map(|it| it.stats.follows).max())
 }
 
 fn torn(access: &Access, panel: &Panel, (map, next): (&Map, &Charter)) -> Result<Option<Slip>> {
@@ -358,23 +364,29 @@ impl<'a> Survey<'a> {
     }
 
     /// The ranges of a standby that would serve clients, since their survivors do not know that they are closed.
-    fn opened(&self, named: &[(RangeId, ProcessId)], is_standby: Option<bool>) -> Vec<Slip> {
+    fn opened(
+        &self,
+        named: &[(RangeId, ProcessId)],
+        is_standby: Option<bool>,
+        was_standby: Option<bool>,
+    ) -> Vec<Slip> {
+        // Only leaders tell the approvers of it, and no range may have one, or even a copy.
+        let copies = self.answers.values().flatten().flatten().filter(|it| it.is_whole || it.follows);
+        let is_standby = is_standby.or(copies.map(|it| it.follows).max()).or(was_standby);
+        let verb = if is_standby.is_some() { "is" } else { "has nothing left to show whether it is" };
         let slip = |&(range, survivor): &(RangeId, ProcessId)| {
             let span = self.span(range);
             let closed = Vec::from_iter(
                 self.whole_copies(survivor, &span).into_iter().flatten().filter(|it| it.is_closed),
             );
             let reason = format!(
-                "this cluster is a standby, and its keys {} would be OPEN to clients, with none of the first cluster's \
-                 data; make a new standby instead",
+                "this cluster {verb} a standby, and its keys {} would be OPEN to clients, with none of the first \
+                 cluster's data; in place of a standby, make a new one",
                 SpanText::from(&span)
             );
             (!holding::gaps(&span, &closed).is_empty()).then(|| Slip::new("standby", reason))
         };
-        // Only leaders tell the approvers of it, and no range may have one.
-        let is_standby =
-            is_standby.unwrap_or_else(|| self.answers.values().flatten().flatten().any(|it| it.follows));
-        named.iter().filter(|_| is_standby).filter_map(slip).collect()
+        named.iter().filter(|_| is_standby != Some(false)).filter_map(slip).collect()
     }
 
     fn assess(&self, named: &[(RangeId, ProcessId)]) -> Assessment {
@@ -616,13 +628,21 @@ mod tests {
         let node = map.voters(RANGE)[0].node;
         let slips = |copies: Vec<Holding>, is_standby| {
             let survey = Survey { map, next: map.charter(), answers: [(node, Ok(copies))].into() };
-            survey.opened(&[(RANGE, node)], is_standby).len()
+            survey.opened(&[(RANGE, node)], is_standby, None).len()
         };
         let copies = [vec![], vec![copy(map, 1, 1)], vec![Holding { is_closed: true, ..copy(map, 1, 1) }]];
         assert_eq!([true, false].map(|is| copies.clone().map(|it| slips(it, Some(is)))), [[1, 1, 0], [0; 3]]);
         let other = Holding { span: map.span(RangeId(2)).unwrap(), follows: true, ..copy(map, 1, 1) };
         assert_eq!(slips(vec![other.clone()], Some(false)), 0, "it has missed the promotion");
         assert_eq!(slips(vec![other], None), 1, "only a copy with no leader knows of the standby");
+    }
+
+    #[test]
+    fn with_no_copy_left_only_the_lost_nodes_last_word_shows_that_it_was_no_standby() {
+        let map = &Testbed::new(6, 6, 3).map;
+        let survey = Survey { map, next: map.charter(), answers: BTreeMap::new() };
+        let slips = |was| survey.opened(&[(RANGE, map.window(RANGE)[0])], None, was).len();
+        assert_eq!([Some(true), None, Some(false)].map(slips), [1, 1, 0]);
     }
 
     #[test]

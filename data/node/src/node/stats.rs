@@ -54,6 +54,7 @@ impl Node {
             counted.is_settling |= disputes::is_settling(copy);
             counted.leaders += u32::from(copy.serves());
             counted.snapshots.extend(replica.open_snapshots());
+            counted.follows |= copy.follows_feed();
             if !copy.summary.closed.is_empty() && copy.serves() {
                 let followed_ms =
                     copy.summary.closed.iter().map(|it| Some(it.stage.followed()?.time_ms)).min().flatten();

@@ -128,6 +128,11 @@ impl State {
         self.raft.data() == Data::Whole
     }
 
+    /// Whether some of its keys are a standby's.
+    pub fn follows_feed(&self) -> bool {
+        self.summary.closed.iter().any(|it| it.stage.followed().is_some())
+    }
+
     /// Whether the copy claims its span of the store.
     pub fn owns_keys(&self) -> bool {
         self.raft.data() != Data::Absent

@@ -26,7 +26,7 @@ pub fn of(copy: &State) -> Option<Holding> {
             };
             copy.summary.closed.iter().fold(vec![copy.shape().span.clone()], open).is_empty()
         },
-        follows: copy.summary.closed.iter().any(|it| it.stage.followed().is_some()),
+        follows: copy.follows_feed(),
         disputes: copy.summary.disputes.len() as u32,
     })
 }
