@@ -18,4 +18,16 @@ Operators override it with the very beat that the error names. An option that is
 
 An exact copy of the archive passes that test. So a feeder also begins no beat while another key goes on beginning them, which one that it had displaced in the same store would not.
 
-**Limit.** While the real feeder is down or held up, an exact copy is as good as the original, as it must be after the original's loss. Whichever takes the next beat is whole, and the other is refused.
+That left the copy to take over at the real feeder's next pause. No content can tell the two apart, so the archive now notes *where* it is written.
+
+| Option | Why, or why not |
+|---|---|
+| A spare that has once seen the other go on never takes over | It may start during the pause, and a restart forgets it |
+| Store every idle beat, so that a copy is soon stale | A mirror that is kept up to date catches up during the pause |
+| The running feeder admits each spare | A new feeder could not replace a dead one |
+| Note the folder's path | Hosts mount one folder under different paths, and keep mirrors under the same |
+| **Note the folder's inode numbers, or the bucket and prefix** | Chosen. A copy has the notes, but lies in none of the places that they name |
+
+A copy counts as an archive that has taken no records, so the same option lets it go on. The feeder that wrote the last beat needs none, since it takes the feed from no one.
+
+**Limit.** A copy of a whole block device, or a bucket of the same name in another store, still passes for the original while its feeder is down. Whichever takes the next beat is whole, and the other is refused.

@@ -50,6 +50,8 @@ pub struct Feeder {
     pub router: Router,
     /// Operators' word that this archive is to go on in place of any that has taken the records through this beat, and no further.
     pub given_up: Option<Beat>,
+    /// Its archive is a copy, which takes the place of its original only on that word. It ceases to be one once it may go on.
+    pub is_copy: bool,
     share: Share,
     beat_ms: Millis,
     /// Only the first feeder has one.
@@ -75,6 +77,7 @@ impl Feeder {
         let mut feeder = Self {
             router,
             given_up: None,
+            is_copy: false,
             page_sizes: PageSizes::default(),
             share,
             beat_ms,
@@ -217,13 +220,14 @@ impl Machine for Feeder {
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.now_ms = now.steady_ms;
         let cut = self.pacer.as_mut().and_then(|pacer| pacer.review(&self.router, now));
-        if let Some(beat) = self.pacer.as_ref().and_then(|pacer| pacer.rival(self.given_up)) {
+        if let Some(beat) = self.pacer.as_ref().and_then(|pacer| pacer.rival(self.is_copy, self.given_up)) {
             self.rest();
             self.events.push_back(Event::Rival(beat));
         } else if let Some(cut) = cut {
             self.events.push_back(Event::Cut(cut.clone()));
             self.gather(cut);
         }
+        self.is_copy &= self.pacer.as_ref().is_none_or(|pacer| !pacer.lookout.is_clear);
         self.go_on_gathering(out);
         self.router.flush(now, out)
     }

@@ -108,9 +108,11 @@ impl Pacer {
         closing.handle(node, nonce, custody, copies);
     }
 
-    /// The beat through which another archive has taken the nodes' records, if this one lacks some that are not `given_up`.
-    pub fn rival(&self, given_up: Option<Beat>) -> Option<Beat> {
-        self.lookout.rival(self.archived.as_ref().map(|(cut, _)| cut.beat).max(given_up))
+    /// The beat through which another archive has taken the nodes' records, if this one lacks some that are not `given_up`. A copy
+    /// has taken none.
+    pub fn rival(&self, is_copy: bool, given_up: Option<Beat>) -> Option<Beat> {
+        let own = self.archived.as_ref().map(|(cut, _)| cut.beat).filter(|_| !is_copy);
+        self.lookout.rival(own.max(given_up))
     }
 
     pub fn handle_link_down(&mut self, node: ProcessId) {

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::future::ready;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use countersign_types::Hash;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
@@ -95,6 +97,20 @@ impl Vault {
         name.with_context(|| {
             format!("the base {place} must lie beside {self}, in one folder or under one prefix")
         })
+    }
+
+    /// Differs between a place and a copy of it, whatever name or host each is reached by. It needs a `lasting` folder within.
+    pub fn whereabouts(&self, lasting: &str) -> Result<Hash> {
+        if self.place.contains("://") {
+            return Ok(Hash::of(
+                "bucket",
+                &Vec::from_iter(self.place.split('/').filter(|it| !it.is_empty())),
+            ));
+        }
+        // The roots of two file systems often have the same number.
+        let inode = |name| Path::new(&self.place).join(name).metadata().map(|it| it.ino());
+        let inodes = inode("").and_then(|root| Ok((root, inode(lasting)?)));
+        Ok(Hash::of("folder", &inodes.with_context(|| format!("cannot read {self}"))?))
     }
 
     /// Reads a whole object, if there is one of this name.

@@ -3,7 +3,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | What an archive is | `archive`, `manifest`, `pieces`, `signed` |
-//! | Writing it | `writer`, `term`, `work` |
+//! | Writing it | `writer`, `term`, `work`, `place` |
 //! | `XREAD` and `XRANGE` | `server`, `streams` |
 //! | The commands | `verify`, `prune`, `moment`, `dates` |
 //!
@@ -12,6 +12,7 @@
 //! | `beats/NUMBER` | A signed manifest: one beat's times, its pieces' hashes, and the hash of the manifest before |
 //! | `pieces/NUMBER-HASH` | About 2 MiB of one feeder's records, compressed. If encrypted, it is an age file |
 //! | `claims/TERM` | Nothing. The feeder with the highest adds the manifests |
+//! | `places/HASH` | Nothing. Feeders have written the archive in that place |
 //! | `work/NUMBER/` | The beat that is being written, and the one from which feeders go on after a restart |
 
 pub(crate) mod archive;
@@ -22,6 +23,7 @@ pub(crate) mod limits;
 pub(crate) mod manifest;
 pub(crate) mod moment;
 mod pieces;
+mod place;
 mod prune;
 pub(crate) mod server;
 pub(crate) mod signed;

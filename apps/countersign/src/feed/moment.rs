@@ -107,8 +107,8 @@ impl Archive {
             }
             let later = if adds_nothing { after(&proof).await? } else { None };
             proof = later.with_context(|| {
-                let [last, next] = [&last, &proof].map(|it| describe(it));
-                format!("{vault} does not cover that time, since the feed was held up; the nearest that it has are {last} and {next}")
+                let ([last, next], whole) = ([&last, &proof].map(|it| describe(it)), exact_date(whole_ms));
+                format!("{vault} does not cover that time, since the feed was held up; the nearest that it has are {last} and {next}, and the first of those has only the writes from before {whole}")
             })?;
         }
     }

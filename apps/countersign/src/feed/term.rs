@@ -14,7 +14,7 @@ use super::limits::*;
 use super::manifest::Manifest;
 use super::work;
 
-const CLAIMS: &str = "claims";
+pub const CLAIMS: &str = "claims";
 
 #[derive(Debug, thiserror::Error)]
 #[error("another feeder has begun to write this archive")]

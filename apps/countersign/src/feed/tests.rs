@@ -447,3 +447,26 @@ fn a_long_search_returns_what_it_has_before_the_beat_ends() {
         Ok(())
     });
 }
+
+#[test]
+fn an_archive_that_is_renamed_is_the_same_and_a_copy_is_not() {
+    run(async |_| {
+        let scratch = tempfile::tempdir()?;
+        let [first, moved, mirror] = ["first", "moved", "mirror"].map(|it| scratch.path().join(it));
+        let open = |path: &std::path::Path| {
+            Archive::new(
+                Vault::create(path.to_str().unwrap(), &Default::default()).unwrap(),
+                Default::default(),
+            )
+        };
+        Term::claim(&open(&first)).await?;
+        assert!(!open(&first).is_copy().await?);
+        open(&first).note_place().await?;
+        assert!(std::process::Command::new("cp").arg("-a").args([&first, &mirror]).status()?.success());
+        std::fs::rename(first, &moved)?;
+        assert!(open(&mirror).is_copy().await? && !open(&moved).is_copy().await?);
+        open(&mirror).note_place().await?;
+        assert!(!open(&mirror).is_copy().await?);
+        Ok(())
+    });
+}

@@ -47,7 +47,7 @@ pub async fn run(Args { place, signed_by, since, identities, json, s3 }: Args) -
     }
     let first = archive.require(first).await?;
     // Feeders go on from the newest manifest's order, and delete it once there is a newer.
-    if let Err(error) = archive.cut_of(&last).await
+    if let Err(error) = archive.check_cut(&last).await
         && archive.next(&last).await?.is_none()
     {
         return Err(error);

@@ -68,6 +68,11 @@ pub fn order_name(number: u64, order: Hash) -> String {
     format!("{}/{ORDER}{}", folder(number), hex::encode(order.0))
 }
 
+/// No feeder can go on without the newest manifest's order, so it is stored twice. Earlier releases stored only the first.
+pub fn names_of_cut(number: u64, order: Hash) -> [String; 2] {
+    [order_name(number, order), format!("{}/cut-{}", folder(number), hex::encode(order.0))]
+}
+
 pub fn receipt_name(order_name: &str, index: u32) -> String {
     format!("{order_name}.{index}")
 }
@@ -91,8 +96,25 @@ impl Archive {
 
     /// Where the newest manifest's beat ends.
     pub async fn cut_of(&self, newest: &Stored) -> Result<Arc<Cut>> {
-        let name = order_name(newest.number, newest.order);
-        let found = self.order(&name).await?.filter(|(_, hash)| *hash == newest.order);
+        let [first, second] = names_of_cut(newest.number, newest.order);
+        match self.cut_in(&first, newest).await {
+            Err(error) => self.cut_in(&second, newest).await.or(Err(error)),
+            sound => sound,
+        }
+    }
+
+    /// Fails if either object that says so is damaged.
+    pub async fn check_cut(&self, newest: &Stored) -> Result<()> {
+        let [first, second] = names_of_cut(newest.number, newest.order);
+        self.cut_in(&first, newest).await?;
+        if self.vault.has(&second).await? {
+            self.cut_in(&second, newest).await?;
+        }
+        Ok(())
+    }
+
+    async fn cut_in(&self, name: &str, newest: &Stored) -> Result<Arc<Cut>> {
+        let found = self.order(name).await?.filter(|(_, hash)| *hash == newest.order);
         Ok(found.with_context(|| format!("{} is damaged: {name} is missing", self.vault))?.0.value.cut)
     }
 

@@ -18,7 +18,7 @@ use countersign_feeder::{Cut, Event};
 use countersign_resp::feed::EntryId;
 use countersign_types::feed::{self, Beat, Gap};
 use countersign_types::{Hash, Millis, PublicKey};
-use futures_util::future::select;
+use futures_util::future::{select, try_join_all};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
@@ -38,6 +38,7 @@ pub enum Note {
     Start {
         last: Option<Arc<Cut>>,
         cut: Option<Arc<Cut>>,
+        is_copy: bool,
         events: mpsc::Sender<Event>,
     },
     Archived(Arc<Cut>),
@@ -62,7 +63,7 @@ pub struct Writer {
 #[derive(Debug, thiserror::Error)]
 #[error(
     "nodes keep their records for another archive, which has taken them through beat {0}; give the right --to, or to go on \
-     here without those, stop that archive's feeders and add --give-up-through {0}"
+     here without any that this one lacks, stop that archive's feeders and add --give-up-through {0}"
 )]
 struct Rival(Beat);
 
@@ -152,9 +153,9 @@ impl Writer {
         }
     }
 
-    fn start(&self, last: Option<Arc<Cut>>, cut: Option<Arc<Cut>>) -> Events {
+    fn start(&self, last: Option<Arc<Cut>>, cut: Option<Arc<Cut>>, is_copy: bool) -> Events {
         let (events, receiver) = mpsc::channel(EVENTS_QUEUED);
-        (self.tell)(Note::Start { last, cut, events });
+        (self.tell)(Note::Start { last, cut, is_copy, events });
         Events { receiver, cuts: VecDeque::new(), waits_since: Rc::default() }
     }
 
@@ -184,7 +185,17 @@ impl Writer {
             Some(newest) => Some(archive.cut_of(newest).await?),
             None => None,
         };
-        let (mut events, mut pace) = (self.start(last.clone(), None), IdlePace::default());
+        // The feeder that wrote it last may move with it.
+        let is_others = term.newest.as_ref().is_some_and(|it| it.signer != self.signer.key.public());
+        let is_copy = is_others && archive.is_copy().await?;
+        let (mut events, mut pace) = (self.start(last.clone(), None, is_copy), IdlePace::default());
+        let first = events.next_cut().await;
+        events.cuts.push_front(match is_copy {
+            true => first
+                .with_context(|| format!("{} is a copy, which no feeder has written to", archive.vault))?,
+            false => first?,
+        });
+        archive.note_place().await?;
         loop {
             let (cut, number) = (events.next_cut().await?, term.next_number());
             let from = last.replace(cut.clone()).unwrap_or_else(|| cut.clone());
@@ -240,7 +251,10 @@ impl Writer {
         }
         .signed(&self.signer);
         let (vault, hash) = (self.archive().vault.clone(), manifest::hash(&signed));
-        let upload = tokio::spawn(async move { vault.write(&work::order_name(number, hash), signed).await });
+        let upload = tokio::spawn(async move {
+            let names = work::names_of_cut(number, hash);
+            try_join_all(names.iter().map(|name| vault.write(name, signed.clone()))).await.map(drop)
+        });
         Posted { hash, shares, upload }
     }
 
@@ -317,8 +331,10 @@ impl Writer {
             );
             return Ok(());
         }
-        let share =
-            self.start(from, Some(cut)).next_share(Packer::new(&archive.vault, number, &recipients)?).await?;
+        let share = self
+            .start(from, Some(cut), false)
+            .next_share(Packer::new(&archive.vault, number, &recipients)?)
+            .await?;
         let name = work::receipt_name(&work::order_name(number, order), index);
         archive.vault.write(&name, self.signer.sign(&Receipt { order, index, share })).await
     }

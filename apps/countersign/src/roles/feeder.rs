@@ -41,7 +41,7 @@ pub struct Args {
     /// The archive: a folder, or s3://BUCKET/PREFIX. All of a cluster's feeders need the same one
     #[arg(long, value_name = "PLACE")]
     to: String,
-    /// Go on in this archive although another has taken the records through this beat. The log names it. This one then lacks those
+    /// Go on in this archive although another has taken the records through this beat. The log names it. This one then lacks any that it does not have
     #[arg(long, value_name = "BEAT")]
     give_up_through: Option<feed::Beat>,
     /// Gather only this share of the records, such as 2/3. The feed needs a feeder for every share
@@ -117,7 +117,8 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         )?;
         for note in notes.try_iter() {
             match note {
-                Note::Start { last, cut, events: sender } => {
+                Note::Start { last, cut, is_copy, events: sender } => {
+                    feeder.is_copy = is_copy;
                     feeder.start_again(last);
                     cut.into_iter().for_each(|cut| feeder.gather(cut));
                     events = Some(sender);

@@ -360,3 +360,22 @@ fn the_steps_of_the_feeds_page_work_as_they_are_printed() {
     let printed = fs::read_to_string(scratch.path().join("printed")).unwrap();
     assert!(ended.status.success() && printed.contains("and then the feed's changes until"), "{printed}");
 }
+
+#[test]
+fn the_feed_goes_on_with_no_gap_though_the_newest_beats_order_is_damaged() {
+    let mut cluster = cluster(1, &["--feeders=1"]);
+    let mut consumer = Consumer::new(&cluster);
+    consumer.catch_up();
+    cluster.terminate(&["feeder1"]);
+    for file in crate::options::files(&cluster.dir().join("feed/work")) {
+        if text(&file).contains("/order-") {
+            fs::write(file, "damaged").unwrap();
+        }
+    }
+    assert_refused(on_archive(&cluster, "verify", &[]), "damaged");
+    call(&mut cluster.client(), "SET meanwhile 1");
+    cluster.restart(&["feeder1"]);
+    consumer.catch_up();
+    assert_eq!(replay(&consumer.entries), listing(&cluster));
+    assert_done(on_archive(&cluster, "verify", &[]));
+}

@@ -410,3 +410,19 @@ fn known_issue_a_copy_that_crashes_and_then_takes_an_image_keeps_the_record_of_i
     fed.start(away);
     assert_eq!(fed.whole(), ["k=k"]);
 }
+
+#[test]
+fn a_current_copy_of_the_archive_goes_on_only_on_operators_word() {
+    let mut fed = Fed::new(3, 1);
+    fed.write("a");
+    fed.whole();
+    fed.feeder.rest();
+    fed.feed_for(10_000);
+    fed.feeder.is_copy = true;
+    fed.feeder.given_up = Some(fed.refusal());
+    fed.restart_feeder();
+    for key in ["b", "c"] {
+        fed.write(key);
+        assert_eq!(fed.whole(), [format!("{key}={key}")]);
+    }
+}
