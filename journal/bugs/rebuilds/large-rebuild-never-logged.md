@@ -14,4 +14,4 @@
 
 **Cost.** A large rebuild is no longer one step. `submit` goes on where it was stopped.
 
-**Left.** The fix has not run at full size: both scripts failed their set-up on a crowded machine.
+**Checked.** Each script held in its one run on release programs, in 67 s and 111 s, on a busy machine. They show that the rebuild is logged, and do not wait for its ranges to serve. An earlier try failed in their set-up, at a load of 157.
