@@ -29,5 +29,5 @@ wiped disk, and finds the rack's loss fatal only under the first rules.
 rest there. Windows now go round the racks, and a copy goes to the rack with the fewest. Also, the two ends of a move were a
 majority of the voters that a receipt *names*, so they could claim to have removed a healthy third. They now count as one.
 
-**Left open.** Going from three copies to five on three racks rests at four equal voters. Closing that needs a joint step that
-adds two at once, against R2.
+**Three copies to five** on three racks rested at four equal voters, and we thought that closing that would break R2.
+[Minors](minors.md) close it a copy at a time.

@@ -3,7 +3,7 @@
 Promise: docs/operate/operating.md: with three sites, after a site's loss "every key is writable within 2 s", and it
 "needs no operator". docs/trust/rules.md excepts only a cluster "with only three racks". This one has nine.
 Trigger: `draft limits --copies 5`, whose review gives no warning. A site is lost while the copies are being made.
-Expected: every key is writable, or the draft stops at a slip.
+Expected: every key is writable.
 Happens: a range passes through four voters, two of them in one site. Those with two in the lost site stop. The
 guide's remedy, a drain of the site, cannot move them. Only the site's return or a rebuild helps.
 CONTROL=1: the site is lost after the moves have ended.
@@ -24,9 +24,6 @@ with Cluster(
     nodes=9, racks=9, sites=3, routers=2, split_keys=split_file(tags[1:]), repair_bytes_per_s="1MiB", **SMALL
 ) as c:
     fill(c.conn(), ((f"{tag}{number}", os.urandom(50_000)) for tag in tags for number in range(50)))
-    if (drafted := c.cli("draft", "limits", "--copies", 5)).returncode:
-        assert "--allow" in drafted.stderr, drafted.stderr
-        verdict(True, f"the draft stops: {drafted.stderr}")
     c.enact("limits", "--copies", 5)
     if os.environ.get("CONTROL"):
         must(waits(c, 90))

@@ -31,6 +31,9 @@ pub struct Shape {
     pub learner: Option<Seat>,
     /// Never beside a learner.
     pub joint: Option<Joint>,
+    /// Midway through a [`Task::Resize`], the voters beyond three. Two have half a vote each, and one alone has none. So
+    /// every quorum holds two of the other three, and with two it is a majority of all five as well.
+    pub minors: [Option<ProcessId>; 2],
     /// It answers nothing, since the range below may have taken over its keys.
     pub is_frozen: bool,
 }
@@ -56,10 +59,14 @@ enum Midway {
     Learner(Seat),
     Joint(Joint),
     Frozen,
+    Resizing(Option<Seat>, [Option<ProcessId>; 2]),
 }
 
 impl From<Shape> for StoredShape {
-    fn from(Shape { range, version, span, voters, learner, joint, is_frozen }: Shape) -> Self {
+    fn from(Shape { range, version, span, voters, learner, joint, minors, is_frozen }: Shape) -> Self {
+        if minors != [None; 2] {
+            return Self(range, version, span, voters, Midway::Resizing(learner, minors));
+        }
         let otherwise = if is_frozen { Midway::Frozen } else { Midway::No };
         let midway = learner.map(Midway::Learner).or(joint.map(Midway::Joint)).unwrap_or(otherwise);
         Self(range, version, span, voters, midway)
@@ -68,19 +75,15 @@ impl From<Shape> for StoredShape {
 
 impl From<StoredShape> for Shape {
     fn from(StoredShape(range, version, span, voters, midway): StoredShape) -> Self {
-        let (learner, joint) = match midway {
-            Midway::No | Midway::Frozen => (None, None),
-            Midway::Learner(seat) => (Some(seat), None),
-            Midway::Joint(joint) => (None, Some(joint)),
-        };
-        Self { range, version, span, voters, learner, joint, is_frozen: matches!(midway, Midway::Frozen) }
+        let plain = Self { range, version, span, voters, ..Self::default() };
+        match midway {
+            Midway::No => plain,
+            Midway::Learner(seat) => Self { learner: Some(seat), ..plain },
+            Midway::Joint(joint) => Self { joint: Some(joint), ..plain },
+            Midway::Frozen => Self { is_frozen: true, ..plain },
+            Midway::Resizing(learner, minors) => Self { learner, minors, ..plain },
+        }
     }
-}
-
-/// A voter's weight in a quorum, in half votes.
-#[inline]
-pub fn half_votes(joint: Option<Joint>, voter: ProcessId) -> usize {
-    if joint.is_some_and(|joint| [joint.leaving.node, joint.joining.node].contains(&voter)) { 1 } else { 2 }
 }
 
 impl Shape {
@@ -96,10 +99,28 @@ impl Shape {
         self.voters.iter().any(|seat| seat.node == node)
     }
 
-    /// The [`half_votes`] that make a quorum.
+    /// Whether all voters count the same.
+    #[inline]
+    pub fn has_equal_votes(&self) -> bool {
+        self.joint.is_none() && self.minors == [None; 2]
+    }
+
+    /// A voter's weight in a quorum.
+    #[inline]
+    pub fn half_votes(&self, voter: ProcessId) -> usize {
+        match self.joint {
+            Some(Joint { leaving, joining }) if [leaving.node, joining.node].contains(&voter) => 1,
+            _ if self.minors.contains(&Some(voter)) => usize::from(!self.minors.contains(&None)),
+            _ => 2,
+        }
+    }
+
+    /// The [half votes](Self::half_votes) that make a quorum.
     #[inline]
     pub fn quorum(&self) -> usize {
-        2 * ((self.voters.len() - usize::from(self.joint.is_some())) / 2 + 1)
+        let minors = self.minors.iter().flatten().count();
+        let whole = self.voters.len().saturating_sub(usize::from(self.joint.is_some()) + minors);
+        2 * (whole / 2 + 1) + minors / 2
     }
 
     /// Whether the voters for which `counts` holds can elect, commit or confirm a read.
@@ -107,7 +128,7 @@ impl Shape {
     pub fn is_quorum(&self, counts: impl Fn(ProcessId) -> bool) -> bool {
         let mut lacking = self.quorum();
         self.voters.iter().filter(|seat| counts(seat.node)).any(|seat| {
-            lacking = lacking.saturating_sub(half_votes(self.joint, seat.node));
+            lacking = lacking.saturating_sub(self.half_votes(seat.node));
             lacking == 0
         })
     }
@@ -153,6 +174,53 @@ pub enum Task {
     Freeze { lower: Partner },
     /// The lower range's part: to take over the keys of the `upper` one, which reach to `end`.
     Absorb { upper: Partner, end: Option<Bytes> },
+    /// Goes from three voters to five, or back, where four equal ones would depend on one site or rack. The `pair` joins
+    /// or leaves a copy at a time, as [minors](Shape::minors).
+    Resize { pair: [Seat; 2], grows: bool, relies_on: SmallVec<[ProcessId; 4]> },
+}
+
+impl Task {
+    /// The copies that it adds.
+    pub fn arriving(&self) -> &[Seat] {
+        match self {
+            Self::Move { add, .. } => add.as_slice(),
+            Self::Resize { pair, grows: true, .. } => pair,
+            _ => &[],
+        }
+    }
+
+    /// The copies that it is to remove.
+    pub fn leaving(&self) -> &[Seat] {
+        match self {
+            Self::Move { remove, .. } => remove.as_slice(),
+            Self::Resize { pair, grows: false, .. } => pair,
+            _ => &[],
+        }
+    }
+
+    /// `None` unless it moves copies.
+    pub fn cause(&self) -> Option<Cause> {
+        match self {
+            Self::Move { cause, .. } => Some(*cause),
+            Self::Resize { .. } => Some(Cause::Resize),
+            _ => None,
+        }
+    }
+
+    pub fn relies_on(&self) -> &[ProcessId] {
+        match self {
+            Self::Move { relies_on, .. } | Self::Resize { relies_on, .. } => relies_on,
+            _ => &[],
+        }
+    }
+
+    /// What it makes of these voters, if it goes as ordered.
+    pub fn outcome(&self, voters: &[Seat]) -> Voters {
+        let staying = voters.iter().filter(|seat| !self.leaving().contains(seat));
+        let mut voters: Voters = staying.chain(self.arriving()).copied().collect();
+        voters.sort_unstable();
+        voters
+    }
 }
 
 /// The other range of a merge, which is on the same nodes, and the version that its order is for.
@@ -166,7 +234,7 @@ impl Order {
     pub fn partner(&self) -> Option<Partner> {
         match self.task {
             Task::Freeze { lower: partner } | Task::Absorb { upper: partner, .. } => Some(partner),
-            Task::Move { .. } | Task::Split { .. } => None,
+            Task::Move { .. } | Task::Resize { .. } | Task::Split { .. } => None,
         }
     }
 
@@ -183,7 +251,7 @@ impl Order {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     AddLearner,
-    /// Makes the learner a voter like any other.
+    /// Makes the learner a voter like any other, or in a [`Task::Resize`] a minor.
     Promote,
     /// `failed` says that the consenting voters found the copy dead or unreachable.
     Remove {
@@ -201,6 +269,8 @@ pub enum Step {
     },
     Freeze,
     Absorb,
+    /// Gives two minors whole votes, or makes minors of two voters that are to leave.
+    Reweigh,
 }
 
 /// What a voter signs to allow a step.

@@ -10,7 +10,7 @@
 use countersign_chain::Touched;
 use countersign_rules::{Backlog, Map, full_batch};
 use countersign_types::Millis;
-use countersign_types::order::{Cause, Order, Task};
+use countersign_types::order::{Cause, Order};
 
 use crate::limits::{
     ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_LOGGING_MS, MAX_REPAIR_WAIT_MS,
@@ -67,8 +67,7 @@ impl Neglect {
 
     /// `logging_ms` is how long the block's batch had waited here.
     pub fn note_orders(&mut self, orders: &[Order], logging_ms: Millis, map: &Map) {
-        let cause =
-            |order: &Order| if let Task::Move { cause, .. } = order.task { Some(cause) } else { None };
+        let cause = |order: &Order| order.task.cause();
         let (causes, full) = (|| orders.iter().filter_map(cause), full_batch(map.charter()));
         self.repair.note_orders(causes().filter(|&it| it == Cause::Repair).count(), logging_ms, full);
         self.all.note_orders(causes().filter(|&it| it != Cause::Balance).count(), logging_ms, full);

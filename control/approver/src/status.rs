@@ -114,7 +114,7 @@ impl View<'_> {
             fetches_log: self.chain.lacks_past(),
             coordinator: Some(charter.name(map.coordinator()).to_owned()),
             ranges: map.range_count() as u64,
-            moves_open: map.orders().filter(|order| matches!(order.task, Task::Move { .. })).count() as u64,
+            moves_open: map.orders().filter(|order| order.task.cause().is_some()).count() as u64,
             moves_done: map.moves_done(),
             merges_open: map.merges_open() as u64,
             merges_done: map.merges_done(),
@@ -353,10 +353,7 @@ impl View<'_> {
         let (map, copies) = (self.chain.map(), self.copies(now));
         let shape = map.shape(map.route(Route::At(key))).expect("every key has a range");
         let name = |node| map.charter().name(node).to_owned();
-        let moving_to = map.order(shape.range).and_then(|order| match order.task {
-            Task::Move { add, .. } => add.map(|seat| name(seat.node)),
-            Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
-        });
+        let moving_to = map.arriving(shape.range).first().map(|seat| name(seat.node));
         let leader = shape.succession().find(|&node| copies.is_ready(node, shape.range)).map(name);
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
         Location { range: shape.range, version: shape.version, span: shape.span, leader, voters, moving_to }

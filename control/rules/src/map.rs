@@ -252,6 +252,11 @@ impl Map {
             .map(|&id| self.order(id).expect("the index lists ranges with an order"))
     }
 
+    /// The copies that the range's open order adds. They may vote before the map says so.
+    pub fn arriving(&self, id: RangeId) -> &[Seat] {
+        self.order(id).map_or(&[], |order| order.task.arriving())
+    }
+
     /// The nodes that the range may place copies on, best first.
     pub fn window(&self, id: RangeId) -> Nodes {
         self.ranges.get(id).map_or_else(Nodes::new, |range| range.window(&self.layout))
@@ -419,7 +424,9 @@ impl Map {
         let is_half_lost =
             |nodes: Nodes| 2 * nodes.iter().filter(|&&node| is_lost(node)).count() >= nodes.len();
         self.ranges.get(id).is_some_and(|range| {
-            is_half_lost(range.nodes().collect()) || is_half_lost(range.holders().collect())
+            is_half_lost(range.nodes().collect())
+                || is_half_lost(range.holders().collect())
+                || (range.moving().1.len() > 1 && is_half_lost(range.planned().collect()))
         })
     }
 
@@ -446,11 +453,22 @@ impl Map {
         }
         let (add, remove) = (request.add.first().copied(), request.remove.first().copied());
         let mut relies_on: SmallVec<_> = remove.filter(|&node| self.is_dead(node)).into_iter().collect();
-        if let Some(to) = add {
-            relies_on.extend(self.layout.dead_above(range.seed, to).filter(|&dead| Some(dead) != remove));
+        let second = placement.second_copy(add, remove, self.time_ms())?;
+        for to in add.iter().flat_map(|&first| [Some(first), second]).flatten() {
+            let dead =
+                Nodes::from_iter(self.layout.dead_above(range.seed, to).filter(|it| !relies_on.contains(it)));
+            relies_on.extend(dead);
         }
-        let add = add.map(|node| Seat { node, copy: CopyId::added_at(range.version) });
-        let task = Task::Move { add, remove: remove.and_then(|node| range.seat_of(node)), cause, relies_on };
+        let new_seat =
+            |node, later| Seat { node, copy: CopyId::added_at(range.version.saturating_add(later)) };
+        let (add, remove) = (add.map(|node| new_seat(node, 0)), remove.and_then(|node| range.seat_of(node)));
+        let task = match add.or(remove).zip(second) {
+            Some((first, node)) => {
+                let pair = [first, range.seat_of(node).unwrap_or(new_seat(node, 1))];
+                Task::Resize { pair, grows: add.is_some(), relies_on }
+            }
+            None => Task::Move { add, remove, cause, relies_on },
+        };
         Ok(Approval { order: Order { range: request.range, version: range.version, task }, leans })
     }
 

@@ -48,7 +48,7 @@ pub enum Event {
     Revived(ProcessId),
     /// The charter of this number came into force.
     Amended(u32),
-    /// A majority's receipt closed the range's order.
+    /// A majority's receipt closed the range's order. One that added or removed two copies gives one for each.
     Finished {
         range: RangeId,
         ending: Ending,

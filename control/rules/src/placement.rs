@@ -130,6 +130,42 @@ impl<'a> Placement<'a> {
         Ok((placement, shares.leans(remove, to, cause, &choices)))
     }
 
+    /// R5: the node whose copy must come or go with this one, because four equal voters would have two in one site or rack.
+    /// The rules choose it, so the coordinator gains no choice.
+    pub fn second_copy(
+        &self,
+        add: Option<ProcessId>,
+        remove: Option<ProcessId>,
+        time_ms: Millis,
+    ) -> Result<Option<ProcessId>, Refusal> {
+        let (layout, before) = (self.shares.layout, self.range.voters.len());
+        if layout.rules < RulesVersion::V6
+            || add.is_some() == remove.is_some()
+            || self.healthy.len() < before
+            || ![[before, layout.copies], [layout.copies, before]].contains(&[MIN_VOTERS, MIN_VOTERS + 2])
+        {
+            return Ok(None);
+        }
+        let mut range = self.range.clone();
+        range.voters.retain(|seat| Some(seat.node) != remove);
+        range.voters.extend(add.map(|node| Seat { node, copy: CopyId::added_at(range.version) }));
+        let four = Placement::new(self.shares, &range);
+        let company = |node| company(layout, node, &four.healthy);
+        if four.healthy.iter().all(|&node| company(node).0.max(company(node).1) < 2) {
+            Ok(None)
+        } else if add.is_some() {
+            let choices = four.destinations(None, Cause::Resize, |_, _| Ok(()))?;
+            let rank = |&to: &ProcessId| (layout.is_held(to, time_ms), self.fullness(to));
+            choices.into_iter().min_by_key(rank).map(Some).ok_or(Refusal::SharedSite)
+        } else {
+            Ok(four.needs().first().and_then(|need| need.1))
+        }
+    }
+
+    fn fullness(&self, node: ProcessId) -> u64 {
+        (u64::from(self.shares.load(node).planned) << 20) / self.shares.layout.weight(node).max(1)
+    }
+
     /// R5 and R6: the nodes that may take the copy. `narrowed` is shown what each rule leaves, with its refusal.
     fn destinations(
         &self,
@@ -290,7 +326,7 @@ impl<'a> Placement<'a> {
             }
             let choices =
                 self.destinations(remove, cause, |_, _| Ok(())).ok().filter(|nodes| !nodes.is_empty())?;
-            let [stand_ins, destinations] =
+            let [stand_ins, mut destinations]: [Nodes; 2] =
                 [self.stand_ins(&choices, remove, cause, time_ms), choices].map(|choices| {
                     choices
                         .iter()
@@ -298,7 +334,9 @@ impl<'a> Placement<'a> {
                         .filter(|&to| !self.shares.leans(remove, to, cause, &choices))
                         .collect()
                 });
-            Some(Due { version, cause, remove, destinations, stand_ins })
+            destinations.retain(|to| self.second_copy(Some(*to), remove, time_ms).is_ok());
+            let waits_for_second = cause == Cause::Resize && destinations.is_empty();
+            (!waits_for_second).then_some(Due { version, cause, remove, destinations, stand_ins })
         });
         needs.first().map(|&(cause, _)| feasible.ok_or(Obstacle::NoDestination(cause)))
     }
@@ -319,9 +357,7 @@ impl<'a> Placement<'a> {
         misplaced.sort_unstable();
 
         if range.voters.len() > layout.copies {
-            let fullness = |&node: &ProcessId| {
-                (u64::from(self.shares.load(node).planned) << 20) / layout.weight(node).max(1)
-            };
+            let fullness = |&node: &ProcessId| self.fullness(node);
             let worst = misplaced.iter().filter_map(|need| need.1).find(|&node| self.can_spare(node));
             let worst =
                 worst.or_else(|| range.nodes().filter(|&node| self.can_spare(node)).max_by_key(fullness));

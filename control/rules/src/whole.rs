@@ -70,7 +70,7 @@ impl<'a> Copies<'a> {
         // The map has the upper half of a split only after the nodes do.
         let child = self.map.order(range).and_then(|order| match order.task {
             Task::Split { child, .. } => Some(child),
-            Task::Move { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
+            _ => None,
         });
         let keeps_up = |range| self.is_ready(node, range) && !self.behind.contains(&(range, node));
         let is_fellow = |other: &ProcessId| self.map.voters(range).iter().any(|seat| seat.node == *other);
@@ -100,10 +100,10 @@ impl<'a> Copies<'a> {
     fn memberships(&self, range: RangeId) -> Vec<Nodes> {
         let mut voters: Nodes = self.map.voters(range).iter().map(|seat| seat.node).collect();
         let mut all = vec![voters.clone()];
-        if let Some(Task::Move { add, remove, .. }) = self.map.order(range).map(|order| &order.task) {
-            voters.extend(add.map(|seat| seat.node));
+        if let Some(task) = self.map.order(range).map(|order| &order.task) {
+            voters.extend(task.arriving().iter().map(|seat| seat.node));
             all.push(voters.clone());
-            voters.retain(|node| remove.is_none_or(|seat| seat.node != *node));
+            voters.retain(|node| task.leaving().iter().all(|seat| seat.node != *node));
             all.push(voters);
         }
         all

@@ -2,7 +2,6 @@
 
 use countersign_rules::Map;
 use countersign_types::feed::Overruling;
-use countersign_types::order::Task;
 use countersign_types::{Millis, ProcessId, RangeId};
 use smallvec::SmallVec;
 
@@ -79,11 +78,7 @@ impl Line {
 
 /// The range's voters by the map, and then any node that it is moving to.
 pub fn members(map: &Map, range: RangeId) -> Nodes {
-    let arriving =
-        map.order(range).and_then(|it| if let Task::Move { add, .. } = it.task { add } else { None });
-    let mut members = Nodes::from_iter(map.voters(range).iter().map(|seat| seat.node));
-    members.extend(arriving.map(|seat| seat.node).filter(|node| !members.contains(node)));
-    members
+    map.voters(range).iter().chain(map.arriving(range)).map(|seat| seat.node).collect()
 }
 
 /// A liar can log a doubt at will. An honest copy has one only on operators' word.

@@ -7,7 +7,7 @@ use countersign_chain::ChainClient;
 use countersign_raft::{self as raft, Environment, Timer, Trust};
 use countersign_rules::Map;
 use countersign_types::disk::{Lsn, Queue, Store};
-use countersign_types::order::{Seat, Task, Voters};
+use countersign_types::order::{Seat, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Span, Standing, Version};
@@ -248,8 +248,7 @@ impl Env {
 
     /// Whether the certified map gives the range this seat, as a voter or as an open move's destination.
     pub fn map_seats(&self, range: RangeId, seat: Seat) -> bool {
-        let is_arriving = |task: &Task| matches!(task, Task::Move { add, .. } if *add == Some(seat));
-        self.map_for(range).and_then(|map| map.order(range)).is_some_and(|order| is_arriving(&order.task))
+        self.map_for(range).is_some_and(|map| map.arriving(range).contains(&seat))
             || self.recorded_voters(range).is_some_and(|(_, voters)| voters.contains(&seat))
     }
 }

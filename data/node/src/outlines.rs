@@ -9,7 +9,7 @@ use countersign_chain::read_saved;
 use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::disk::Files;
-use countersign_types::order::{Order, Outline, Shape, Statement, Task, Voters};
+use countersign_types::order::{Order, Outline, Shape, Statement, Task};
 use countersign_types::{Bytes, Millis, RangeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -35,9 +35,8 @@ impl Remembered {
     }
 
     fn is_of_use(&self, map: &Map) -> bool {
-        let is_moving = |order: &Order| {
-            matches!(order.task, Task::Move { .. }) && map.version(order.range) == Some(order.version)
-        };
+        let is_moving =
+            |order: &Order| order.task.cause().is_some() && map.version(order.range) == Some(order.version);
         self.is_news(map) || self.absorbed(map).next().is_some() || self.order.as_ref().is_some_and(is_moving)
     }
 
@@ -145,10 +144,7 @@ impl Outlines {
 
 /// Names the voters that the range has once the move has ended, if the log is waiting for word of it.
 fn refer_to_move(outline: &Outline, order: &Order, map: &Map) -> Option<Statement> {
-    let Task::Move { add, remove, .. } = order.task else { return None };
-    let mut to: Voters =
-        outline.voters.iter().copied().filter(|&seat| Some(seat) != remove).chain(add).collect();
-    to.sort_unstable();
+    let to = order.task.cause().map(|_| order.task.outcome(&outline.voters))?;
     let range = map.route(Route::At(&outline.span.start));
     map.is_outlined(range).then_some(Statement::Refers { range, to })
 }
@@ -171,7 +167,11 @@ fn outline(copy: &State) -> Outline {
     let begun = last_order(copy).filter(|_| copy.summary.ending.is_none());
     if let Some(order) = begun {
         shape.version = order.version;
-        shape.voters.retain(|seat| !matches!(order.task, Task::Move { add, .. } if add == Some(*seat)));
+        shape
+            .voters
+            .retain(|seat| !order.task.arriving().contains(seat) && !order.task.leaving().contains(seat));
+        shape.voters.extend_from_slice(order.task.leaving());
+        shape.voters.sort_unstable();
     }
     Outline { begun: begun.cloned(), ..shape.into() }
 }

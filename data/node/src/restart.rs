@@ -84,7 +84,7 @@ pub fn note_recoveries(Executor { env, replicas, .. }: &mut Executor, is_heartbe
         let mut ranges = [map.ranges_on(env.me), replicas.ranges()].concat();
         for order in map.orders() {
             match order.task {
-                Task::Move { add: Some(seat), .. } if seat.node == env.me => ranges.push(order.range),
+                _ if order.task.arriving().iter().any(|seat| seat.node == env.me) => ranges.push(order.range),
                 Task::Split { child, .. } if replicas.get(order.range).is_some() => ranges.push(child),
                 _ => {}
             }

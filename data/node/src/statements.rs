@@ -7,7 +7,7 @@ use countersign_raft::Environment;
 use countersign_rules::step::Stage;
 use countersign_types::acts::Record;
 use countersign_types::disk::Files;
-use countersign_types::order::{DatedStatements, Order, Statement, Statements, Task};
+use countersign_types::order::{DatedStatements, Order, Statement, Statements};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 
@@ -152,12 +152,13 @@ fn witnesses<'a>(replicas: &'a Replicas, env: &'a Env) -> impl Iterator<Item = &
 /// A voter that answers pings may still never give the consent that the removal of a healthy one needs.
 fn attest_unable(replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
     for copy in env.chain.map().orders().filter_map(|order| replicas.state(order.range)) {
-        let Some((Order { task: Task::Move { add, remove, .. }, .. }, stage)) = copy.open_order(env) else {
-            continue;
-        };
-        let is_removal_due = add.is_none() || stage >= Stage::Joint;
+        let Some((Order { task, .. }, stage)) = copy.open_order(env) else { continue };
+        let (add, remove) = (task.arriving(), task.leaving());
+        let is_removal_due = !remove.is_empty() && (add.is_empty() || stage >= Stage::Joint);
         if is_removal_due && copy.raft.is_ready() && copy.has_room(env) && copy.summary.disputes.is_empty() {
-            let others = copy.shape().voters.iter().filter(|&&seat| ![*add, *remove].contains(&Some(seat)));
+            // A pair that leaves must consent as well.
+            let is_needed = |seat: &&_| remove.len() > 1 || (!add.contains(seat) && !remove.contains(seat));
+            let others = copy.shape().voters.iter().filter(is_needed);
             let unable = others.filter(|seat| cannot_consent(copy, seat.node, env));
             statements.extend(unable.filter_map(|seat| stalled(copy, seat.node, env)));
         }

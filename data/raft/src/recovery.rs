@@ -139,10 +139,10 @@ impl Recovery {
             .filter(|seat| is_voter && !env.knows_of_start(seat.node))
             .map(|seat| seat.node)
             .collect();
-        // Both ends of a move are half the voters, but have only one vote between them.
+        // Both ends of a move are half the voters, but have only one vote between them. So have a minor and one other.
         let shape = state.members.latest();
         let is_minority = 2 * missing.len() < others.len() + usize::from(is_voter)
-            || (shape.joint.is_some()
+            || (!shape.has_equal_votes()
                 && shape.is_quorum(|node| missing.iter().all(|seat| seat.node != node)));
         let own = state.members.committed();
         let trust = if missing.is_empty() {

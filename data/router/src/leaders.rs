@@ -4,7 +4,7 @@
 //! steered elsewhere, and it is checked when a guess is made, not each time that one is used.
 
 use countersign_rules::Map;
-use countersign_types::order::Task;
+use countersign_types::order::{Order, Task};
 use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
@@ -18,11 +18,7 @@ pub type Candidates = SmallVec<[ProcessId; 8]>;
 pub fn candidates(map: &Map, range: RangeId) -> Candidates {
     let mut nodes: Candidates =
         map.shape(range).map(|shape| shape.succession().collect()).unwrap_or_default();
-    if let Some(Task::Move { add: Some(seat), .. }) = map.order(range).map(|order| &order.task)
-        && !nodes.contains(&seat.node)
-    {
-        nodes.push(seat.node);
-    }
+    nodes.extend(map.arriving(range).iter().map(|seat| seat.node));
     nodes.sort_by_key(|&node| map.is_dead(node));
     nodes
 }
@@ -44,7 +40,8 @@ impl Known {
     fn fill(&mut self, map: &Map, range: RangeId) {
         (self.candidates, self.voters) = (candidates(map, range), map.voters(range).len() as u8);
         // While a copy moves, the map cannot say who makes a quorum.
-        self.needed = self.voters / 2 + u8::from(map.order(range).is_some());
+        let in_doubt = |order: &Order| if matches!(order.task, Task::Resize { .. }) { 2 } else { 1 };
+        self.needed = self.voters / 2 + map.order(range).map_or(0, in_doubt);
     }
 }
 

@@ -263,16 +263,15 @@ impl Testbed {
 
     /// What the voters say once they have carried out an open order.
     pub fn done(&self, order: &Order) -> Statement {
-        let (range, ordered, mut voters) = (order.range, order.version, self.map.voters(order.range));
+        let (range, ordered) = (order.range, order.version);
+        let voters = order.task.outcome(&self.map.voters(range));
         let (steps, ending) = match order.task.clone() {
             Task::Split { at, child } => (1, Ending::Split { at, child }),
             Task::Absorb { upper, .. } => (1, Ending::Merged { upper: upper.range }),
             // It gives no receipt of its own, and the log passes this one over.
             Task::Freeze { .. } => (1, Ending::Moved),
+            Task::Resize { grows, .. } => (if grows { 5 } else { 3 }, Ending::Moved),
             Task::Move { add, remove, .. } => {
-                voters.retain(|seat| Some(*seat) != remove);
-                voters.extend(add);
-                voters.sort_unstable();
                 (2 * u32::from(add.is_some()) + u32::from(remove.is_some()), Ending::Moved)
             }
         };
@@ -285,7 +284,7 @@ impl Testbed {
         Statement::Finished {
             range,
             ordered,
-            version: ordered + 1,
+            version: ordered + order.task.arriving().len().max(1) as u32,
             voters,
             ending: Ending::Abandoned { stalled },
         }

@@ -10,7 +10,7 @@ use countersign_chain::Ledger;
 use countersign_rules::{Entry, Map, Rebuild};
 use countersign_types::command::Route;
 use countersign_types::holding::{self, Holding};
-use countersign_types::order::{Outline, Task};
+use countersign_types::order::Outline;
 use countersign_types::status::NodeState;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::Position;
@@ -164,11 +164,7 @@ fn has_no_voter(map: &Map, next: &Charter, range: RangeId) -> bool {
 
 /// The range's voters and the destination of its move, apart from those that `next` retires.
 fn holders(map: &Map, next: &Charter, range: RangeId) -> Vec<ProcessId> {
-    let arriving = map.order(range).and_then(|order| match order.task {
-        Task::Move { add, .. } => add,
-        _ => None,
-    });
-    let seats = map.voters(range).into_iter().chain(arriving);
+    let seats = map.voters(range).into_iter().chain(map.arriving(range).iter().copied());
     seats.map(|seat| seat.node).filter(|&node| next.role(node).is_some()).collect()
 }
 

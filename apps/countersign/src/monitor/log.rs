@@ -9,7 +9,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Ledger, Prepared, Violation};
 use countersign_rules::Map;
-use countersign_types::order::Task;
 use countersign_types::{Height, Millis, RangeId};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -48,10 +47,8 @@ impl Log {
         let crowded = map.ranges().filter(|&range| map.shares_a_rack(range)).take(RANGES_AT_RISK_SHOWN);
         self.crowded = Arc::new(crowded.filter_map(|range| Some((range, place(map, range)?))).collect());
         let mut moves = HashMap::<_, u32>::new();
-        for order in map.orders() {
-            if let Task::Move { add: Some(seat), .. } = order.task {
-                *moves.entry(seat.node).or_default() += 1;
-            }
+        for seat in map.orders().flat_map(|order| order.task.arriving()) {
+            *moves.entry(seat.node).or_default() += 1;
         }
         let all: u32 = moves.values().sum();
         self.busiest_share = moves.into_values().max().map(|most| f64::from(most) / f64::from(all));

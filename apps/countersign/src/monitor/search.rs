@@ -8,7 +8,6 @@ use anyhow::Result;
 use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::keys::MAX_KEY_BYTES;
-use countersign_types::order::Task;
 use countersign_types::{Charter, Height, Member, Millis, RangeId, Role, Standing};
 use serde::Serialize;
 
@@ -225,10 +224,7 @@ fn in_rack<'a>(charter: &'a Charter, rack: &'a str) -> impl Iterator<Item = &'a 
 
 pub fn place(map: &Map, range: RangeId) -> Option<Place> {
     let (shape, name) = (map.shape(range)?, |node| map.charter().name(node).to_owned());
-    let moving_to = map.order(range).and_then(|order| match order.task {
-        Task::Move { add, .. } => add.map(|seat| name(seat.node)),
-        Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
-    });
+    let moving_to = map.arriving(range).first().map(|seat| name(seat.node));
     let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
     Some(Place { span: (&shape.span).into(), voters, moving_to })
 }

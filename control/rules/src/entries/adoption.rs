@@ -48,6 +48,11 @@ fn is_possible(map: &Map, Outline { range, version, span, voters, begun }: &Outl
                 && voters.iter().all(|seat| seat.node != add.node)
                 && remove.is_none_or(|seat| voters.contains(&seat))
         }
+        Task::Resize { pair, grows, .. } => {
+            let after = order.task.outcome(voters);
+            let (three, five) = if *grows { (voters, &after) } else { (&after, voters) };
+            (three.len(), five.len()) == (MIN_VOTERS, MIN_VOTERS + pair.len()) && are_possible(map, &after)
+        }
         task => matches!(task, Task::Freeze { .. }),
     };
     range.0 < map.next_range_id().0 + MAX_IDS_SKIPPED

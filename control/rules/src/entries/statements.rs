@@ -8,7 +8,7 @@
 
 use std::mem::discriminant;
 
-use countersign_types::order::{DatedStatements, Ending, Order, Seat, Statement, Statements, Task, Voters};
+use countersign_types::order::{DatedStatements, Ending, Seat, Statement, Statements, Task, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
 
 use super::{adoption, merges, splits};
@@ -149,6 +149,10 @@ fn order_allows(map: &Map, range: &Range, receipt: &Receipt<'_>) -> bool {
         (Task::Move { add: Some(_), .. }, Ending::Abandoned { .. }) => {
             (1..=most_steps).contains(&steps) && unchanged
         }
+        (Task::Resize { grows: true, .. }, Ending::Abandoned { .. }) => [2, 5].contains(&steps) && unchanged,
+        (Task::Resize { grows, .. }, Ending::Moved) => {
+            steps == if *grows { 5 } else { 3 } && order.task.outcome(&range.voters) == *receipt.voters
+        }
         (Task::Absorb { upper, .. }, Ending::Merged { upper: absorbed }) => {
             upper.range == *absorbed && steps == 1 && unchanged && map.partner_of(order).is_some()
         }
@@ -178,7 +182,7 @@ fn order_allows(map: &Map, range: &Range, receipt: &Receipt<'_>) -> bool {
 /// Whether these signers are a majority of the receipt's voters. While every voter is alive, the two ends of a
 /// move count as one. They could otherwise claim between them to have removed a third voter.
 fn is_majority(map: &Map, range: &Range, receipt: &Receipt<'_>, signers: &[ProcessId]) -> bool {
-    let has_signed = |seat: Option<Seat>| seat.is_some_and(|seat| signers.contains(&seat.node));
+    let has_signed = |seats: &[Seat]| seats.iter().any(|seat| signers.contains(&seat.node));
     let (destination, source) = range.moving();
     let count_as_one = map.charter.rules >= RulesVersion::V2
         && has_signed(destination)
@@ -286,24 +290,34 @@ fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
 }
 
 fn close_order(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
-    let (destination, source) = edit.map.ranges.get(id).map(Range::moving).unwrap_or_default();
-    let is_merge = edit.map.order(id).and_then(Order::partner).is_some();
+    let Some(order) = edit.map.order(id) else { return };
+    let (is_split, arriving) = (matches!(order.task, Task::Split { .. }), order.task.arriving());
+    // Of two new copies, the second is the learner from the third step on.
+    let destination =
+        if receipt.version - order.version > 2 { arriving.last() } else { arriving.first() }.copied();
+    let source = if let Task::Move { remove, .. } = order.task { remove } else { None };
     if matches!(receipt.ending, Ending::Abandoned { .. }) {
         merges::part(edit, id);
     }
     let before = edit.map.voters(id);
-    let only_in = |these: &[Seat], those: &[Seat]| Some(these.iter().find(|it| !those.contains(it))?.node);
+    let only_in = |these: &[Seat], those: &[Seat]| -> Nodes {
+        these.iter().filter(|it| !those.contains(it)).map(|it| it.node).collect()
+    };
     let (removed, added) = (only_in(&before, receipt.voters), only_in(receipt.voters, &before));
     take_membership(edit, id, receipt);
-    edit.note(Event::Finished { range: id, ending: receipt.ending.clone(), removed, added });
+    let copies = removed.len().max(added.len()).max(1);
+    for at in 0..copies {
+        let (removed, added) = (removed.get(at).copied(), added.get(at).copied());
+        edit.note(Event::Finished { range: id, ending: receipt.ending.clone(), removed, added });
+    }
     match (receipt.ending, destination, source) {
-        (Ending::Moved, ..) => edit.map.state.moves_done += 1,
+        (Ending::Moved, ..) => edit.map.state.moves_done += copies as u64,
         (Ending::Abandoned { stalled: true }, Some(learner), _) => skip(edit, id, learner.node),
         // If the voters had called the source stalled, they have now taken that back.
         (Ending::Abandoned { stalled: false }, _, Some(source)) => {
             edit.change(id, |range| range.activity_mut().skips.retain(|skip| skip.0 != source.node));
         }
-        (Ending::Abandoned { .. }, None, None) if !is_merge => {
+        (Ending::Abandoned { .. }, ..) if is_split => {
             let until = seconds(edit.map.rested_ms());
             edit.annotate(id, |range| range.whole_until = until);
         }

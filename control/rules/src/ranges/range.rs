@@ -1,6 +1,6 @@
 //! What the map knows about one range.
 
-use countersign_types::order::{Order, Outline, Seat, Statement, Task};
+use countersign_types::order::{Order, Outline, Seat, Statement};
 use countersign_types::{Hash, Height, Millis, ProcessId, RangeId, RulesVersion, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -142,22 +142,18 @@ impl Range {
     }
 
     /// The seats that the open order adds and removes.
-    pub fn moving(&self) -> (Option<Seat>, Option<Seat>) {
-        match self.order().map(|order| &order.task) {
-            Some(&Task::Move { add, remove, .. }) => (add, remove),
-            _ => (None, None),
-        }
+    pub fn moving(&self) -> (&[Seat], &[Seat]) {
+        self.order().map_or((&[], &[]), |order| (order.task.arriving(), order.task.leaving()))
     }
 
     /// Nodes that may hold a copy now: until the receipt, both ends of a move do.
     pub fn holders(&self) -> impl Iterator<Item = ProcessId> {
-        self.nodes().chain(self.moving().0.map(|seat| seat.node))
+        self.nodes().chain(self.moving().0.iter().map(|seat| seat.node))
     }
 
     /// Nodes that will hold a copy once the open order is carried out.
     pub fn planned(&self) -> impl Iterator<Item = ProcessId> {
-        let leaving = self.moving().1.map(|seat| seat.node);
-        self.holders().filter(move |&node| Some(node) != leaving)
+        self.holders().filter(|&node| self.moving().1.iter().all(|seat| seat.node != node))
     }
 
     pub fn skipped(&self) -> Nodes {

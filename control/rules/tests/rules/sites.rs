@@ -245,3 +245,20 @@ fn known_issue_none_of_five_copies_leaves_a_lost_site_without_operators() {
         assert!(!leaves, "{request:?} may leave the lost site");
     }
 }
+
+/// Three sites, or three racks, cannot share four equal voters so that none has half.
+#[test]
+fn no_range_rests_at_four_voters_where_two_would_stand_together() {
+    for (mut log, stops) in [(sited(9, 9, 3, 1), 1), (sited(9, 3, 0, 1), 1), (sited(12, 12, 4, 1), 2)] {
+        for copies in [5, 3] {
+            log.amend(|charter| charter.limits.copies = copies);
+            for _ in 0..stops {
+                let request = due_move(&log, RANGE);
+                order(&mut log, request);
+                log.finish_orders();
+                assert!(!log.map.depends_on_a_site(RANGE), "it depends on one site");
+            }
+            assert_eq!(voters(&log, RANGE).len(), usize::from(copies));
+        }
+    }
+}

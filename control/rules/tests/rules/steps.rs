@@ -113,3 +113,45 @@ fn a_frozen_range_takes_no_step_but_to_thaw() {
     assert_eq!(advance(&frozen, &freeze, Step::Absorb), Err(StepRefusal::OutOfTurn));
     assert!(!after(&freeze, &[Step::Freeze, Step::Abandon { stalled: false }]).unwrap().is_frozen);
 }
+
+/// Every shape that any steps lead to, in either direction. Nodes 3 and 4 are the pair, in the sites of 0 and 1.
+#[test]
+fn between_three_voters_and_five_no_site_is_needed_and_all_quorums_in_use_meet() {
+    let quorums = |shape: &Shape| {
+        Vec::from_iter((0..32_u8).filter(|nodes| shape.is_quorum(|node| nodes >> node.0 & 1 == 1)))
+    };
+    let mut steps = vec![Step::AddLearner, Step::Promote, Step::Reweigh, Step::Abandon { stalled: true }];
+    steps.extend((0..5).flat_map(|node| [remove(node, true), Step::Join { leaving: seat(node) }]));
+    for (grows, voters, expected) in
+        [(true, 3, [(2, 3), (2, 3), (5, 3), (5, 5)]), (false, 5, [(1, 5), (3, 3), (3, 3), (0, 0)])]
+    {
+        let task = Task::Resize { pair: [seat(3), seat(4)], grows, relies_on: Default::default() };
+        let order = Order { range: RangeId(0), version: 0, task };
+        let (mut open, mut ends) =
+            (vec![Shape { voters: (0..voters).map(seat).collect(), ..three() }], Vec::new());
+        while let Some(before) = open.pop() {
+            let nexts = Vec::from_iter(steps.iter().filter_map(|&step| advance(&before, &order, step).ok()));
+            assert!(!nexts.is_empty(), "{before:?} leads nowhere");
+            for next in nexts {
+                let shape = next.shape;
+                for site in [&[0, 3][..], &[1, 4], &[2]] {
+                    assert!(shape.is_quorum(|node| !site.contains(&node.0)), "{shape:?} needs {site:?}");
+                }
+                let in_use = [quorums(&before), quorums(&shape)].concat();
+                assert!(in_use.iter().all(|a| in_use.iter().all(|b| a & b != 0)), "{before:?} and {shape:?}");
+                assert!(before.members().count().abs_diff(shape.members().count()) <= 1);
+                assert_eq!(codec::decode(&codec::encode(&shape)).as_ref(), Ok(&shape));
+                assert_eq!(stage(&shape, &order).is_none(), next.ending.is_some());
+                match next.ending {
+                    Some(_) if shape.has_equal_votes() && shape.learner.is_none() => {
+                        ends.push((shape.version, shape.voters.len()))
+                    }
+                    _ => open.push(shape),
+                }
+            }
+        }
+        ends.sort_unstable();
+        ends.resize(ends.len().max(4), (0, 0));
+        assert_eq!(ends, expected);
+    }
+}

@@ -10,6 +10,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Bytes, Millis, ProcessId, RulesVersion, Signature, Signed, Span, Version};
 
+use super::resize;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::gauge::{Gauge, Gauged};
@@ -65,12 +66,10 @@ impl Consents {
         env: &Env,
         out: &mut Actions,
     ) -> bool {
-        let (add, remove, relies_on) = match &order.task {
-            Task::Move { add, remove, relies_on, .. } => (*add, *remove, &relies_on[..]),
-            Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => (None, None, &[][..]),
-        };
+        let (add, remove) = (order.task.arriving().first().copied(), order.task.leaving().first().copied());
         if stage == Stage::Waiting && !matches!(step, Step::Abandon { .. }) {
-            let heard = relies_on.iter().filter(|&&node| can_hear_the_dead(copy, node, env, out));
+            let heard =
+                order.task.relies_on().iter().filter(|&&node| can_hear_the_dead(copy, node, env, out));
             if heard.count() > 0 || env.chain.forked() {
                 return false;
             }
@@ -81,6 +80,11 @@ impl Consents {
             }
             Step::Freeze | Step::Absorb => false,
             Step::AddLearner => true,
+            Step::Abandon { .. } if stage == Stage::Undoing => true,
+            Step::Reweigh => remove.is_none() || resize::can_shrink(copy),
+            Step::Remove { seat, failed: true } if !copy.shape().minors.iter().all(Option::is_none) => {
+                resize::cannot_wait(copy, order, seat, env, out)
+            }
             Step::Promote | Step::Join { .. } | Step::Remove { failed: false, .. }
                 if waits_for_settlement(copy, order, step, env) =>
             {
@@ -98,10 +102,7 @@ impl Consents {
                     || is_given_up(copy, seat.node, env)
                     || (Some(seat) == add && must_be_undone(copy, order, env, out))
             }
-            // It may hold the one right version of a disputed row, or be the last checked copy.
-            Step::Remove { failed: false, .. } if add.is_none() => {
-                copy.summary.disputes.is_empty() && copy.is_checked()
-            }
+            Step::Remove { failed: false, .. } if add.is_none() => resize::can_shrink(copy),
             Step::Remove { seat, failed: false } => Some(seat) != add,
             Step::Split => {
                 let Task::Split { at, child } = &order.task else { return false };
@@ -188,7 +189,7 @@ fn waits_for_settlement(copy: &State, order: &Order, step: Step, env: &Env) -> b
 
 /// The step that seats an order's new copy, against the voter that this copy would have it replace.
 pub fn promotion(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Step> {
-    let Task::Move { add, remove, .. } = order.task else { return None };
+    let (add, remove) = (order.task.arriving().first().copied(), order.task.leaving().first().copied());
     let Some(source) = remove.filter(|_| env.chain.map().charter().rules >= RulesVersion::V2) else {
         return Some(Step::Promote);
     };
@@ -199,8 +200,8 @@ pub fn promotion(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> O
 /// A voter that must leave in any case, and whose consent the move cannot wait for. The dead come before the stalled, and
 /// the order's source before others.
 pub fn lost_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Seat> {
-    let Task::Move { remove, .. } = order.task else { return None };
-    let seats = remove.iter().chain(&copy.shape().voters);
+    order.task.cause()?;
+    let seats = order.task.leaving().iter().chain(&copy.shape().voters);
     let stalled = seats.clone().filter(|seat| env.chain.map().is_stalled(order.range, seat.node));
     let named = seats.filter(|seat| env.is_dead(seat.node)).chain(stalled);
     named
@@ -259,15 +260,19 @@ pub fn is_overtaken(copy: &State, order: &Order, env: &Env) -> bool {
 /// Whether an order that has not begun may be given back. A move that is due would be ordered again at once, so a
 /// voter that could have it given back at will could fill the log. That takes a reason which this copy sees itself.
 pub fn may_give_back(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> bool {
-    let Task::Move { add, relies_on, cause, .. } = &order.task else { return true };
+    let Some(cause) = order.task.cause() else { return true };
+    // A pair leaves only with every voter's consent.
+    if order.task.leaving().len() > 1 && lost_voter(copy, order, env, out).is_some() {
+        return true;
+    }
     let is_back = |&node: &ProcessId| {
         out.push(Action::Probe(node));
         node == env.me || !env.is_dead(node) || env.peers.answered_within(node, HEARD_WITHIN_MS, env.now())
     };
-    *cause == Cause::Balance
+    cause == Cause::Balance
         || env.chain.forked()
-        || (add.is_none() && is_degraded(copy, env))
-        || relies_on.iter().any(is_back)
+        || (order.task.arriving().is_empty() && is_degraded(copy, env))
+        || order.task.relies_on().iter().any(is_back)
 }
 
 pub fn is_degraded(copy: &State, env: &Env) -> bool {
@@ -292,7 +297,7 @@ fn can_hear_the_dead(copy: &State, node: ProcessId, env: &Env, out: &mut Actions
 /// orders that rely on its death are older than its return. A node that was itself away cannot tell.
 fn is_falsely_dead(copy: &State, node: ProcessId, env: &Env) -> bool {
     let Some(warrant) = env.chain.warrant(copy.range()) else { return false };
-    let was_away = matches!(&warrant.order.task, Task::Move { relies_on, .. } if relies_on.contains(&env.me));
+    let was_away = warrant.order.task.relies_on().contains(&env.me);
     let heard_ms = env.peers.steady_for(node, env.now()).min(env.now() - env.local.started_at);
     let since_known_dead_ms =
         if env.is_dead(node) { 0 } else { env.clock.unix_ms.saturating_sub(warrant.header.time_ms) };

@@ -12,6 +12,7 @@ use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 use super::consent::{
     is_degraded, is_given_up, is_overtaken, is_unfit, lost_voter, may_give_back, must_be_undone, promotion,
 };
+use super::resize;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -72,7 +73,7 @@ impl Driver {
         };
         let (version, now) = (copy.shape().version, env.now());
         self.work.take_if(|work| work.version != version);
-        let is_new_move = stage == Stage::Waiting && matches!(order.task, Task::Move { add: Some(_), .. });
+        let is_new_move = stage == Stage::Waiting && !order.task.arriving().is_empty();
         if is_new_move && self.work.is_none() && !self.may_start {
             out.need(queue_for(copy, env));
             return Next::Wait;
@@ -161,23 +162,26 @@ impl Driver {
     /// What the destination of the open move has yet to pull, at most.
     pub fn bytes_to_copy(&self, copy: &State, env: &Env) -> u64 {
         let Some((order, Stage::Waiting | Stage::Learning)) = copy.open_order(env) else { return 0 };
-        match order.task {
-            Task::Move { add: Some(seat), .. } if !copy.raft.is_follower_ready(seat.node) => {
-                copy.estimated_bytes().saturating_sub(self.work.as_ref().map_or(0, |work| work.pulled_bytes))
-            }
-            _ => 0,
-        }
+        let unready = order.task.arriving().iter().filter(|seat| !copy.raft.is_follower_ready(seat.node));
+        let pulled_bytes = self.work.as_ref().map_or(0, |work| work.pulled_bytes);
+        (unready.count() as u64 * copy.estimated_bytes()).saturating_sub(pulled_bytes)
     }
 
     /// Whether the open order would fare better under another leader than `node`: its next step removes `node`,
     /// or `node` blames a copy that the other voters will have to try for themselves.
     pub fn should_not_lead(&self, copy: &State, node: ProcessId, env: &Env) -> bool {
         let Some((order, stage)) = copy.open_order(env) else { return false };
-        let Task::Move { add, remove, .. } = order.task else { return false };
-        let is_undone = must_be_undone(copy, order, env, &mut Actions::default());
-        let leaving = if is_undone { add } else { copy.shape().joint.map(|joint| joint.leaving).or(remove) };
-        let is_leaving =
-            leaving.is_some_and(|seat| seat.node == node) && (add.is_none() || stage >= Stage::Joint);
+        let is_leaving = match order.task {
+            Task::Move { add, remove, .. } => {
+                let is_undone = must_be_undone(copy, order, env, &mut Actions::default());
+                let leaving =
+                    if is_undone { add } else { copy.shape().joint.map(|joint| joint.leaving).or(remove) };
+                leaving.is_some_and(|seat| seat.node == node) && (add.is_none() || stage >= Stage::Joint)
+            }
+            // Even one that is joining leaves again if the second stalls.
+            Task::Resize { .. } => copy.shape().minors.contains(&Some(node)),
+            _ => return false,
+        };
         let blames_alone = |(pending, since): &(PendingStep, Millis)| {
             pending.step() == Step::Abandon { stalled: true }
                 && pending.has(node)
@@ -211,6 +215,11 @@ impl Work {
         let is_refused = stage == Stage::Waiting && env.now() - self.since >= REFUSED_AFTER_MS;
         let (add, remove) = match &order.task {
             &Task::Move { add, remove, .. } => (add, remove),
+            Task::Resize { .. } if is_refused && may_give_back(copy, order, env, out) => return give_up,
+            Task::Resize { .. } => {
+                let is_stalled = |seat| self.is_stalled(copy, seat, env);
+                return resize::choose(copy, (order, stage), is_stalled, env, out);
+            }
             Task::Freeze { .. } | Task::Absorb { .. } => {
                 return self.merge.choose(copy, (order, stage), (is_refused, keeps_snapshots), env);
             }

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 
 use countersign_raft::{Environment, Index};
-use countersign_types::order::Task;
 use countersign_types::wire::health::MAX_CUT_OFF;
 use countersign_types::{Millis, RangeId};
 
@@ -19,7 +18,7 @@ pub struct Lags(BTreeMap<RangeId, (Index, Millis)>);
 impl Lags {
     /// To be called regularly. Returns those that are `dead_after` behind.
     pub fn review<'a>(&mut self, copy_of: impl Fn(RangeId) -> Option<&'a State>, env: &Env) -> Vec<RangeId> {
-        let moves = env.chain.map().orders().filter(|order| matches!(order.task, Task::Move { .. }));
+        let moves = env.chain.map().orders().filter(|order| order.task.cause().is_some());
         let lag = |copy: &State| {
             let earlier = self.0.get(&copy.range()).copied().filter(|&(index, _)| copy.applied() < index);
             let lag = earlier.unwrap_or((copy.raft.commit().index, env.now()));

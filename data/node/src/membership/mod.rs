@@ -7,4 +7,5 @@ pub mod driver;
 pub mod held;
 pub mod lag;
 pub mod removal;
+mod resize;
 pub mod verify;

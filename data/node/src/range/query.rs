@@ -10,7 +10,6 @@ use countersign_kv as kv;
 use countersign_raft::Index;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Store};
-use countersign_types::order::half_votes;
 use countersign_types::seal::{Key, Tag};
 use countersign_types::wire::client::{Basis, Crew, Fingerprint, Opinion, Outcome, Wanted};
 use countersign_types::wire::replica::LongRead;
@@ -78,7 +77,7 @@ impl Read<'_> {
 #[inline(always)]
 pub fn basis(copy: &State, index: Index, env: &Env) -> Option<Basis> {
     let (shape, me) = (copy.latest(), copy.raft.me().node);
-    let own = if shape.has_voter(me) { half_votes(shape.joint, me) } else { 0 };
+    let own = if shape.has_voter(me) { shape.half_votes(me) } else { 0 };
     let votes = if copy.raft.leads() { shape.quorum() - own } else { own } as u8;
     let (term, leader) = (copy.raft.term(), copy.raft.known_leader()?.node);
     let voters = shape.voters.iter().map(|seat| seat.node);

@@ -2,7 +2,6 @@
 
 use countersign_types::charter::Endorsed;
 use countersign_types::dispute::Settlement;
-use countersign_types::order::Task;
 use countersign_types::wire::replica::Body;
 
 use super::copy::Replica;
@@ -90,9 +89,9 @@ impl Replica {
         } else if let Some((order, _)) = self.state.open_order(env) {
             if self.state.raft.following(env).is_some() {
                 self.state.raft.check_leader(env, &mut turn.out.raft);
-            } else if let Task::Move { add: Some(seat), .. } = order.task {
+            } else {
                 // Its fellows need to know whether it is cut off from the destination too.
-                turn.out.push(Action::Probe(seat.node));
+                order.task.arriving().iter().for_each(|seat| turn.out.push(Action::Probe(seat.node)));
             }
             turn.out.need(Duty::TickLater);
         }

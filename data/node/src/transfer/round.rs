@@ -6,7 +6,7 @@
 
 use countersign_raft::{Data, Environment, Index, Position};
 use countersign_types::Millis;
-use countersign_types::order::{Seat, Task, Voters};
+use countersign_types::order::{Seat, Voters};
 use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer};
 use countersign_types::wire::replica::Body;
 
@@ -41,10 +41,12 @@ pub fn voters(copy: &State, env: &Env) -> Voters {
 /// A leader lacks none. If it asked a destination before adding it, that would begin to ask for images that it cannot use.
 fn others(copy: &State, env: &Env) -> Voters {
     let mut seats = voters(copy, env);
-    if let Some(&Task::Move { add: Some(seat), .. }) = env.chain.map().order(copy.range()).map(|it| &it.task)
-        && (!copy.raft.leads() || copy.latest().members().any(|member| member == seat))
-    {
-        seats.extend((!seats.contains(&seat)).then_some(seat));
+    for &seat in env.chain.map().arriving(copy.range()) {
+        if !seats.contains(&seat)
+            && (!copy.raft.leads() || copy.latest().members().any(|member| member == seat))
+        {
+            seats.push(seat);
+        }
     }
     seats.retain(|seat| seat.node != env.me);
     seats

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use countersign_testbed::{genesis, give_sites};
 use countersign_types::command::{Command, Op};
 use countersign_types::machine::TICK_MS;
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{Millis, ProcessId, Role};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, bytes};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
 
 fn three_sites(nodes: usize, racks: usize, ranges: usize) -> (Cluster, Vec<ProcessId>) {
     let mut genesis = genesis(nodes, racks, ranges);
@@ -59,4 +59,38 @@ fn a_site_that_fails_node_by_node_has_no_deaths_and_no_moves() {
     assert_eq!((map.orders().len(), map.moves_done(), map.term()), (0, 0, 0));
     site.iter().for_each(|&node| cluster.start(node));
     cluster.settle();
+}
+
+/// The site fails just as the first copy has applied each step.
+#[test]
+fn a_range_outlasts_any_site_at_every_step_between_three_copies_and_five() {
+    for (step, site) in (1..=8).flat_map(|step| ["s0", "s1", "s2"].map(|site| (step, site))) {
+        let (mut cluster, _) = three_sites(9, 9, 1);
+        cluster.write("a");
+        let nodes = cluster.with_role(Role::Node);
+        let has_reached = |it: &Cluster| {
+            nodes.iter().filter_map(|&node| it.copy(node, FIRST)).any(|copy| copy.shape.version >= step)
+        };
+        cluster.amend(|charter| charter.limits.copies = 5);
+        if step > 5 {
+            cluster.run_until("it had five voters", |it| it.map().voters(FIRST).len() == 5);
+            cluster.amend(|charter| charter.limits.copies = 3);
+        }
+        cluster.run_until("it took the step", |it| {
+            has_reached(it) || (step > 5 && it.map().voters(FIRST).len() == 3)
+        });
+        let lost = Vec::from_iter(cluster.map().charter().sites[site].iter().copied());
+        lost.iter().for_each(|&node| cluster.lose_power(node));
+        let took_ms = write_everywhere(&mut cluster);
+        assert!(took_ms <= 2_000, "without {site} at step {step} it took {took_ms} ms");
+        cluster.run(4 * DEAD_AFTER_MS);
+        cluster.write("b");
+
+        lost.iter().for_each(|&node| cluster.start(node));
+        cluster.run(10 * DEAD_AFTER_MS);
+        let copies = usize::from(cluster.map().charter().limits.copies);
+        cluster.run_until("it was resized", |it| it.map().voters(FIRST).len() == copies);
+        ["a", "b"].into_iter().for_each(|key| cluster.assert_holds(key));
+        assert!(!cluster.map().depends_on_a_site(FIRST));
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_rules::Map;
 use countersign_types::block::{Head, Phase};
-use countersign_types::order::{Order, Task};
+use countersign_types::order::Order;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Genesis, Hash, Height, Message, ProcessId, RangeId, Role, Version};
 
@@ -67,9 +67,9 @@ impl World<'_> {
                 map.version(order.range) == Some(order.version),
                 "R4: an order for another version: {order:?}"
             );
-            let shrinks = matches!(order.task, Task::Move { add: None, .. });
+            let shrinks = order.task.leaving().len().saturating_sub(order.task.arriving().len());
             ensure!(
-                !shrinks || map.voters(order.range).len() > 3,
+                map.voters(order.range).len() >= 3 + shrinks,
                 "R1: an order leaves two voters: {order:?}"
             );
         }

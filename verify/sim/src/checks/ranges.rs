@@ -17,6 +17,7 @@ use crate::{Mode, Verdict};
 /// The most steps that one order takes, and the most if it changes which voter is to leave.
 const MAX_STEPS: Version = 3;
 const MAX_JOINT_STEPS: Version = 8;
+const MAX_RESIZE_STEPS: Version = 5;
 
 /// Enough of a copy to tell that it has not changed since it was last checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -213,6 +214,11 @@ impl History {
     }
 }
 
+fn is_resizing(log: &Log, shape: &Shape) -> bool {
+    let order = log.orders.range((shape.range, 0)..(shape.range, shape.version)).next_back();
+    order.is_some_and(|(_, order)| matches!(order.task, Task::Resize { .. }))
+}
+
 fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
     let only_in =
         |one: &Shape, other: &Shape| one.voters.iter().filter(|seat| !other.voters.contains(seat)).count();
@@ -220,13 +226,19 @@ fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
         only_in(before, after) + only_in(after, before) <= 1,
         "R2: {before:?} became {after:?} in one step"
     );
-    let most_steps = if before.joint.is_some() { MAX_JOINT_STEPS } else { MAX_STEPS };
+    let most_steps = match before.has_equal_votes() {
+        // Whether a resize has got as far as its second learner, only its order shows.
+        true if before.learner.is_some() && is_resizing(log, before) => MAX_RESIZE_STEPS,
+        true => MAX_STEPS,
+        false if before.joint.is_some() => MAX_JOINT_STEPS,
+        false => MAX_RESIZE_STEPS,
+    };
     let since = (before.range, after.version.saturating_sub(most_steps));
     let order = log.orders.range(since..(before.range, after.version)).next_back();
     let is_new = |seat: &Seat| before.members().all(|member| member != *seat);
     let is_ordered = order.is_some_and(|(_, order)| match &order.task {
-        Task::Move { add, .. } => {
-            before.span == after.span && after.members().filter(is_new).all(|s| Some(s) == *add)
+        task @ (Task::Move { .. } | Task::Resize { .. }) => {
+            before.span == after.span && after.members().filter(is_new).all(|s| task.arriving().contains(&s))
         }
         Task::Freeze { .. } => before.voters == after.voters && before.span == after.span,
         Task::Absorb { end, .. } => {

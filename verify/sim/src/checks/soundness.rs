@@ -18,7 +18,8 @@ use countersign_kv as kv;
 use countersign_node::{CopyView, Node};
 use countersign_types::disk::Space;
 use countersign_types::dispute::Dispute;
-use countersign_types::order::{Order, Shape, Task};
+use countersign_types::order::Task;
+use countersign_types::order::{Order, Shape};
 use countersign_types::wire::raft::Index;
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Span, codec};
@@ -565,10 +566,7 @@ impl World<'_> {
         for shape in self.ranges.all_newest().filter(|it| waiting.iter().all(|keys| !keys.overlaps(&it.span)))
         {
             // A learner may have its data before any copy has applied the step that adds it.
-            let arriving = self.log.map.order(shape.range).and_then(|order| match order.task {
-                Task::Move { add, .. } => add,
-                _ => None,
-            });
+            let arriving = self.log.map.arriving(shape.range).iter().copied();
             let mut living = shape
                 .members()
                 .chain(arriving)

@@ -2,7 +2,6 @@
 
 use countersign_memory::Image;
 use countersign_types::disk::Space;
-use countersign_types::order::Task;
 use countersign_types::report::Kind;
 use countersign_types::{Bytes, ProcessId, Role, Span};
 use rand::RngExt;
@@ -57,10 +56,7 @@ impl World<'_> {
         let map = &self.log.map;
         let holders = map.ranges().map(|range| {
             let committed = self.ranges.newest(range).into_iter().flat_map(|shape| shape.members());
-            let arriving = map.order(range).and_then(|order| match order.task {
-                Task::Move { add, .. } => add,
-                Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
-            });
+            let arriving = map.arriving(range).iter().copied();
             map.voters(range).into_iter().chain(committed).chain(arriving).map(|seat| seat.node).collect()
         });
         holders.collect()

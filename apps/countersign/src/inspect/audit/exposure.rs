@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use countersign_rules::Map;
-use countersign_types::order::Task;
 use countersign_types::{Charter, ProcessId, RangeId, Role};
 use serde::Serialize;
 
@@ -60,11 +59,7 @@ impl Watch {
 
     pub fn follow(&mut self, map: &Map, changed: impl Iterator<Item = RangeId>) {
         for range in changed {
-            let destination = map.order(range).and_then(|order| match order.task {
-                Task::Move { add, .. } => add,
-                Task::Split { .. } | Task::Freeze { .. } | Task::Absorb { .. } => None,
-            });
-            let mut seats = map.voters(range).into_iter().chain(destination);
+            let mut seats = map.voters(range).into_iter().chain(map.arriving(range).iter().copied());
             if seats.any(|seat| self.names.contains(map.charter().name(seat.node))) {
                 self.ever.insert(range);
             }

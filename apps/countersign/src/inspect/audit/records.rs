@@ -240,11 +240,11 @@ fn judge(
 }
 
 fn grants(wanted: &Move, range: RangeId, version: Version, task: &Task) -> bool {
-    let Task::Move { add, remove, cause, .. } = task else { return false };
-    let same = |seat: &Option<Seat>, nodes: &[ProcessId]| seat.iter().map(|seat| &seat.node).eq(nodes);
-    (range, version, *cause) == (wanted.range, wanted.version, wanted.cause)
-        && same(add, &wanted.add)
-        && same(remove, &wanted.remove)
+    // The second copy of a pair is the rules' choice.
+    let same = |seats: &[Seat], nodes: &[ProcessId]| seats.iter().take(1).map(|seat| &seat.node).eq(nodes);
+    (range, version, task.cause()) == (wanted.range, wanted.version, Some(wanted.cause))
+        && same(task.arriving(), &wanted.add)
+        && same(task.leaving(), &wanted.remove)
 }
 
 /// Only those whose signatures hold, since whoever submits a decision can add others to it.

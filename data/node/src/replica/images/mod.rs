@@ -300,7 +300,7 @@ impl Images {
                 // its move's last step too.
                 if is_newest
                     && copy.shape().learner != Some(copy.raft.me())
-                    && !(copy.shape().joint.is_some() && replay.is_long(turn.env.now()))
+                    && (copy.shape().has_equal_votes() || !replay.is_long(turn.env.now()))
                     && copy.raft.is_ready()
                     && self.catch_up.is_none()
                     && copy.raft.log().last() >= commit
