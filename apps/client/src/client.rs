@@ -56,6 +56,16 @@ struct Shared {
 impl Client {
     /// Returns without waiting for the cluster: connections are made as commands need them.
     pub fn connect(options: Options) -> Result<Self, ConnectError> {
+        Self::connect_with(options, |_| ())
+    }
+
+    /// For an operator's tool that borrows a router's key. `health` does not take it for that router.
+    #[doc(hidden)]
+    pub fn connect_tool(options: Options) -> Result<Self, ConnectError> {
+        Self::connect_with(options, Router::stand_aside)
+    }
+
+    fn connect_with(options: Options, prepare: fn(&mut Router)) -> Result<Self, ConnectError> {
         let start = Credentials::load(&options.key, &options.charter)?.start();
         if !matches!(start.charter.role(start.identity.id), Some(Role::Router | Role::Reader)) {
             return Err(ConnectError::NotRouter(start.charter.name(start.identity.id).to_owned()));
@@ -64,7 +74,8 @@ impl Client {
         let disk = Disk::from(&options.state).with_keys(keys);
         ownership::claim(&mut DataDir::lock(&disk)?, &start)?;
         let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;
-        let router = Router::open(start, Box::new(DirFiles::open(disk)?), countersign_net::now())?;
+        let mut router = Router::open(start, Box::new(DirFiles::open(disk)?), countersign_net::now())?;
+        prepare(&mut router);
         let calls = Calls::new(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
         let mailbox = Arc::new(Mailbox::new(network.waker()));
         let dispatcher = Dispatcher::new(router, u64::from_le_bytes(countersign_credentials::random()));

@@ -13,7 +13,7 @@ use countersign_types::wire::routers::{
 };
 use countersign_types::{Millis, Now, Peer, ProcessId};
 
-use crate::limits::{MAX_REPORTS_PER_KEY, PAUSE_MS, REPORT_MS};
+use crate::limits::{HEARD_MS, MAX_REPORTS_PER_KEY, PAUSE_MS, REPORT_MS};
 
 #[derive(Default)]
 pub struct RouterReports {
@@ -22,6 +22,8 @@ pub struct RouterReports {
     latest_ms: BTreeMap<ProcessId, Millis>,
     /// When one that has a port for clients did.
     served_ms: BTreeMap<ProcessId, Millis>,
+    /// For the keys that a tool has used: when an embedded client last did, if one has.
+    embedded_ms: BTreeMap<ProcessId, Option<Millis>>,
     /// Since when each has taken turns with another process.
     contested_ms: BTreeMap<Peer, Millis>,
 }
@@ -37,6 +39,7 @@ fn bounded(report: &RouterReport) -> RouterReport {
         outages: report.outages.iter().take(MAX_OUTAGES).map(outage).collect(),
         unreachable: first(&report.unreachable, MAX_NODES_NAMED),
         serving: report.serving.as_ref().map(Serving::bounded),
+        stands_aside: report.stands_aside,
     }
 }
 
@@ -65,6 +68,11 @@ impl RouterReports {
     pub fn note(&mut self, now: Now, from: Peer, report: &RouterReport) {
         self.latest_ms.insert(from.id, now.steady_ms);
         self.served_ms.extend(report.serving.as_ref().map(|_| (from.id, now.steady_ms)));
+        if report.stands_aside {
+            self.embedded_ms.entry(from.id).or_default();
+        } else if let Some(at_ms) = self.embedded_ms.get_mut(&from.id) {
+            *at_ms = Some(now.steady_ms);
+        }
         let is_outdated = |peer: &Peer, (at_ms, _): &mut (Millis, RouterReport)| {
             *peer == from || now.steady_ms - *at_ms >= REPORT_MS
         };
@@ -80,9 +88,11 @@ impl RouterReports {
         self.latest_ms.get(&router).map(|at_ms| now.steady_ms - at_ms)
     }
 
-    /// The time since the key last served clients, if it ever has. Tools that share it do not stand in for its router.
+    /// The time since the key last served clients, where its links do not show that. Tools stand in for no router.
     pub fn unserved_ms(&self, now: Now, router: ProcessId) -> Option<Millis> {
-        self.served_ms.get(&router).map(|at_ms| now.steady_ms - at_ms)
+        let served = self.served_ms.get(&router).copied().map(Some);
+        let at_ms = served.or_else(|| self.embedded_ms.get(&router).copied())?;
+        Some(at_ms.map_or(HEARD_MS, |at_ms| now.steady_ms - at_ms))
     }
 
     /// The reports under this key that still count, with their ages.
@@ -137,4 +147,14 @@ fn a_dead_routers_late_reports_make_no_rival() {
     };
     assert!(!has_rival(&[(1, 0), (2, 900), (1, 1_000), (1, 1_001), (2, 1_400), (2, 1_900)]));
     assert!(has_rival(&[(1, 0), (2, 400), (1, 500), (2, 900), (1, 1_000)]));
+}
+
+#[test]
+fn a_tool_stands_in_for_no_router_and_hides_no_embedded_client() {
+    let (mut all, id) = (RouterReports::default(), ProcessId(0));
+    let now = Now { steady_ms: 10, unix_ms: 0 };
+    all.note(now, Peer { id, guest: 1 }, &RouterReport { stands_aside: true, ..Default::default() });
+    assert_eq!(all.unserved_ms(now, id), Some(HEARD_MS));
+    all.note(now, Peer { id, guest: 2 }, &RouterReport::default());
+    assert_eq!(all.unserved_ms(now, id), Some(0));
 }

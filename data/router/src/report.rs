@@ -31,7 +31,12 @@ impl Router {
         let down = self.nodes_down().filter(|&node| !self.chain.map().is_dead(node));
         let down = down.map(|node| (node, Millis::from(self.links[node].down_ticks()) * TICK_MS));
         let unreachable = down.take(MAX_NODES_NAMED).collect();
-        let report = RouterReport { outages, unreachable, serving: self.serving.clone() };
+        let report = RouterReport {
+            outages,
+            unreachable,
+            serving: self.serving.clone(),
+            stands_aside: self.stands_aside,
+        };
         // A sibling with nothing to tell needs no links to the approvers. One more report ends what it last told.
         let is_news = !report.outages.is_empty() || !report.unreachable.is_empty();
         let is_due = std::mem::replace(&mut self.outages.were_told, is_news)

@@ -97,6 +97,7 @@ pub struct Router {
     pub(crate) complaints: Bucket,
     pub(crate) outages: Outages,
     pub(crate) serving: Option<Serving>,
+    pub(crate) stands_aside: bool,
     /// Each approver's latest estimate.
     key_counts: BTreeMap<ProcessId, u64>,
     pub(crate) ticks: u32,
@@ -148,6 +149,7 @@ impl Router {
             complaints: Bucket::default(),
             outages: Outages::default(),
             serving: None,
+            stands_aside: false,
             key_counts: BTreeMap::new(),
             ticks: 0,
             done: VecDeque::new(),
@@ -208,7 +210,12 @@ impl Router {
 
     /// Sets what approvers are told of the port that clients use.
     pub fn set_serving(&mut self, serving: Serving) {
-        self.serving = Some(serving.bounded());
+        self.serving = (!self.stands_aside).then(|| serving.bounded());
+    }
+
+    /// From now on approvers are told that it takes no clients.
+    pub fn stand_aside(&mut self) {
+        (self.serving, self.stands_aside) = (None, true);
     }
 
     /// The median of the approvers' estimates of the keys in the cluster, once any has answered.

@@ -154,6 +154,7 @@ impl Gateway {
     /// before each turn, and may change the users. It returns whether to hurry, and no longer wait for slow clients.
     pub fn stop(mut self, mut meanwhile: impl FnMut(&mut Self) -> bool) -> Result<(), GatewayError> {
         self.listener = None;
+        self.router.stand_aside();
         let (mut was_hurried, mut deadline) = (None, Instant::now());
         loop {
             let is_hurried = meanwhile(&mut self);

@@ -10,4 +10,4 @@
 
 **Test.** `a_router_that_misses_most_of_a_ranges_nodes_or_takes_no_client_stands_in_for_no_other`, and the scripts `standby-follower-hides-dead-router` and `can-stop-counts-router-without-users`.
 
-**Left.** Approvers that restart while the router is down take its key for an embedded client's, so `routers-down` ends. `no-router` and `can-stop` stay right.
+[Two more cases](tools-and-stopping-routers-count-as-running.md) were found later.

@@ -68,7 +68,7 @@ impl DataAccess {
         let charter = state.path().join("charter");
         panel.charters().save(&charter)?;
         let key = self.key_path(&panel, roles)?;
-        let client = Client::connect(Options::new(charter, &key, state.path().join("map")))?;
+        let client = Client::connect_tool(Options::new(charter, &key, state.path().join("map")))?;
         let deadline = Instant::now() + MAP_WITHIN;
         while client.log_height() < log_height && Instant::now() < deadline {
             std::thread::sleep(LOOK_AT_MAP_EVERY);

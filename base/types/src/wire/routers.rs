@@ -18,6 +18,8 @@ pub struct RouterReport {
     pub unreachable: Vec<(ProcessId, Millis)>,
     /// A router that is embedded in a client has none.
     pub serving: Option<Serving>,
+    /// It is an operator's tool, or is stopping, and so is no sign that its key's router runs.
+    pub stands_aside: bool,
 }
 
 /// The ranges that have long been failing requests for one reason.

@@ -126,6 +126,7 @@ fn a_lying_router_neither_hides_nor_crowds_out_anothers_outage() {
         outages: (0..1_000).map(|node| outage(node, u32::MAX, 1_000)).collect(),
         unreachable: Vec::new(),
         serving: Some(Serving { reload_failures: vec!["é".repeat(9_999); 99], ..Serving::default() }),
+        stands_aside: false,
     };
     report(&mut cluster, 1, flood);
     report(&mut cluster, 2, RouterReport::default());

@@ -89,6 +89,12 @@ pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Arg
     if let Some((exec, lease)) = exec.zip(lease) {
         let (stop, restarted) = (StopWatcher::new(None)?.ending_with_terminal()?, BTreeMap::new());
         let mut roller = Roller { panel, ledger, lease, stop, roll, exec, within, watched, restarted };
+        // The step that stopped a roll is no part of the resumed one, and each step begins by waiting for the others.
+        if steps.is_empty() {
+            let began = Instant::now();
+            std::thread::sleep(LISTEN_FOR);
+            roller.wait("no step is left", began, |roller| roller.trouble(&[], began))?;
+        }
         for (index, step) in steps.iter().enumerate() {
             let (place, started) =
                 (format!("[{}/{}] {}", index + 1, steps.len(), step.title), Instant::now());
