@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -17,6 +18,15 @@ PATIENCE_S = 120
 
 class ClusterError(RuntimeError):
     """A command failed, the cluster did not heal, or a process ended by itself."""
+
+
+def enter_own_network() -> None:
+    """Runs this program again with a loopback and mounts of its own, so that ports, nftables rules and
+    tmpfs touch no one else.
+    """
+    if "OWN_NETWORK" not in os.environ:
+        argv = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+        os.execvpe("unshare", [*argv, sys.executable, *sys.orig_argv[1:]], {**os.environ, "OWN_NETWORK": "1"})
 
 
 class Dev:
@@ -104,6 +114,31 @@ class Dev:
         deadline = time.monotonic() + self.stop_timeout_s
         if left := [name for name in names if self.runs(name, after_s=max(0, deadline - time.monotonic()))]:
             raise ClusterError(f"{left} did not end")
+
+    def prepare_cuts(self, names: Iterable[str]) -> None:
+        """Restarts these processes, each in a group of its own, by which `cut` tells them apart."""
+        for name in names:
+            self.processes[name]["gid"] = 5000 + list(self.processes).index(name)
+            self.stop([name], signal.SIGTERM)
+            self.start(name, group=self.processes[name]["gid"])
+            time.sleep(1)
+
+    def cut(self, *pairs: Sequence[str]) -> None:
+        """Drops the links between each pair, in place of all earlier cuts. No pair heals all. Needs
+        `enter_own_network`, `prepare_cuts` and nftables.
+        """
+        assert "OWN_NETWORK" in os.environ
+        ends = [(self.processes[a], self.processes[b]) for pair in pairs for a, b in (pair, pair[::-1])]
+        rules = "".join(
+            f"meta skgid {caller['gid']} tcp dport {called['address'].rsplit(':', 1)[1]} drop\n"
+            for caller, called in ends
+            if "gid" in caller and called["role"] in ("node", "approver")
+        )
+        table = (
+            rules and "table inet cuts { chain out { type filter hook output priority 0\n" + rules + "}\n}\n"
+        )
+        fresh = "table inet cuts {}\ndelete table inet cuts\n"
+        subprocess.run(["nft", "-f", "-"], text=True, check=True, input=fresh + table)
 
     def kill_all(self) -> None:
         while self._handles:

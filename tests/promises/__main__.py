@@ -6,6 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from tests.dev import enter_own_network
 from tests.launcher import PROGRAMS
 
 from .doctor import the_judge_catches_doctored_records
@@ -21,6 +22,8 @@ def _options() -> argparse.Namespace:
         prog="python3 -m tests.promises", description="See docs/trust/promises.md."
     )
     parser.add_argument("--long", action="store_true", help="every fault and every drill")
+    parser.add_argument("--cuts", action="store_true", help="also cut links; needs root and nftables")
+    parser.add_argument("--copies", type=int, choices=(3, 5), default=3, help="of each range")
     parser.add_argument("--strain", choices=STRAINS, help="faults in an overload, or with data on disk")
     parser.add_argument("--upgrade-from", type=Path, metavar="FOLDER", help="begin on these older programs")
     parser.add_argument("--rounds", type=int, default=2, help="how often --long goes through the faults")
@@ -48,13 +51,17 @@ def main() -> bool:
     options = _options()
     if options.judge:
         return _all_held(Record.load(options.judge))
+    if options.cuts:
+        enter_own_network()
     drills = options.drills
     if drills is None:
         drills = list_drills(PROGRAMS) if options.long else QUICK_DRILLS
     folder = Path(tempfile.mkdtemp(prefix="promises-"))
     print(f"recording in {folder}", flush=True)
     rounds = options.rounds * options.long
-    plan = Plan(PROGRAMS, folder, options.seed, rounds, drills, options.upgrade_from)
+    plan = Plan(
+        PROGRAMS, folder, options.seed, rounds, drills, options.upgrade_from, options.cuts, options.copies
+    )
     if options.strain:
         make_strained_record(plan, options.strain)
     else:

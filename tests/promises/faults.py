@@ -162,6 +162,35 @@ def restart_a_source_during_repair(bed: Testbed, victims: Victims) -> None:
         bed.wait_until_repaired()
 
 
+def cut_a_leader_from_a_follower(bed: Testbed, victims: Victims) -> None:
+    with bed.parted([victims.leader], [victims.follower]):
+        sleep(FATAL_S)
+
+
+def cut_a_leader_from_the_nodes(bed: Testbed, victims: Victims) -> None:
+    """Routers and approvers still hear it."""
+    with bed.parted([victims.leader], bed.named(role="node")):
+        sleep(FATAL_S)
+
+
+def cut_off_a_leader_with_a_router(bed: Testbed, victims: Victims) -> None:
+    """That router's clients must get no old value from it."""
+    with bed.parted([victims.leader, victims.router], bed.processes):
+        sleep(FATAL_S)
+
+
+def cut_off_a_rack_with_an_approver(bed: Testbed, victims: Victims) -> None:
+    with bed.parted([*bed.rack_of(victims.leader), victims.approver], bed.processes):
+        sleep(FATAL_S)
+
+
+def kill_the_third_voter_beside_a_cut_link(bed: Testbed, victims: Victims) -> None:
+    with bed.parted([victims.leader], [victims.follower]):
+        sleep(BRIEF_S)
+        with bed.killed(victims.third):
+            sleep(BRIEF_S)
+
+
 Fault: TypeAlias = Callable[[Testbed, Victims], None]
 
 QUICK: list[Fault] = [
@@ -184,4 +213,11 @@ ALL = [
     wipe_the_control_plane_in_part,
     pause_an_approver_and_the_coordinator_during_repair,
     kill_everything_during_repair,
+]
+CUTS: list[Fault] = [
+    cut_a_leader_from_a_follower,
+    cut_a_leader_from_the_nodes,
+    cut_off_a_leader_with_a_router,
+    cut_off_a_rack_with_an_approver,
+    kill_the_third_voter_beside_a_cut_link,
 ]

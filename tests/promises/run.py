@@ -20,7 +20,7 @@ from tests.dev import ClusterError
 from . import clients, faults, markets, moments
 from .record import READER, RESTORED, EventLog, Record, error_of
 from .session import Session
-from .testbed import Testbed
+from .testbed import SHAPE, Testbed
 
 POLL_S = 0.5
 CALM_S = 1.0
@@ -37,6 +37,8 @@ class Plan:
     drills: list[str]
     older_programs: Path | None
     """If given, these run until the stop, and `programs` resume."""
+    cuts: bool = False
+    copies: int = 3
 
 
 def list_drills(programs: Path) -> list[str]:
@@ -44,7 +46,8 @@ def list_drills(programs: Path) -> list[str]:
 
 
 def make_record(plan: Plan) -> None:
-    bed = Testbed(plan.older_programs or plan.programs, plan.folder, EventLog(plan.folder))
+    shape = [*SHAPE, "--copies=5"] if plan.copies == 5 else SHAPE
+    bed = Testbed(plan.older_programs or plan.programs, plan.folder, EventLog(plan.folder), shape)
     try:
         with bed.running():
             generations = _under_load(bed, plan)
@@ -90,10 +93,12 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
         bed.events.add("upgrade")
     else:
         bed.allow_purges()
+    if plan.cuts:
+        bed.prepare_cuts(bed.processes)
     try:
         crews = clients.CREWS + [moments.CREW, markets.CREW] * (not plan.older_programs)
         with clients_running(bed, plan, crews):
-            strike(bed, drawn or faults.QUICK, random)
+            strike(bed, (drawn or faults.QUICK) + faults.CUTS * plan.cuts, random)
             audit(bed)
             # Drills find processes by the ids in cluster.json, which resuming brings up to date.
             with bed.outage(list(bed.processes)):

@@ -1,6 +1,7 @@
 """A `countersign dev` cluster, and the ways to hurt its processes and disks."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -148,8 +149,16 @@ class Testbed(Dev):
             self.stop(names, by)
             yield
             for name in names:
-                self.start(name, stdout=self._output, stderr=self._output)
+                group = self.processes[name].get("gid")
+                self.start(name, stdout=self._output, stderr=self._output, group=group)
                 self._confine(name)
+
+    @contextlib.contextmanager
+    def parted(self, these: Sequence[str], those: Iterable[str]) -> Iterator[None]:
+        with self.outage(list(these)):
+            self.cut(*itertools.product(these, set(those) - set(these)))
+            yield
+            self.cut()
 
     def confine_nodes(self, cores: set[int]) -> None:
         """Also those that are restarted later."""

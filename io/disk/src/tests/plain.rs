@@ -1,10 +1,16 @@
-//! The tests of what differs without a disk key: the log, small files and damage to tables.
+//! The tests of what differs without a disk key: the log, small files, tables and the space that they take.
 #![expect(clippy::duplicate_mod)]
 
 #[path = "files.rs"]
 mod files;
+#[path = "full.rs"]
+mod full;
 #[path = "store_faults.rs"]
 mod store_faults;
+#[path = "store_model.rs"]
+mod store_model;
+#[path = "store_space.rs"]
+mod store_space;
 #[path = "wal.rs"]
 mod wal;
 
