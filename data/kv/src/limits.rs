@@ -16,8 +16,8 @@ pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 /// The most keys that one command or transaction may name, repeats included. A node works it out and applies it
 /// without a break, at about a microsecond for each.
 pub const MAX_COMMAND_KEYS: usize = 5_000;
-/// The most effects of one entry. Each key may also keep a `ONCE` id, or lose a lock.
-pub const MAX_EFFECTS: usize = 2 * MAX_COMMAND_KEYS;
+/// The most effects of one entry. Each key may also keep a `ONCE` id, or lose a lock, and a transaction has a row of its own.
+pub const MAX_EFFECTS: usize = 2 * MAX_COMMAND_KEYS + 1;
 /// The most that one reply may hold, as [`value_bytes`] counts.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
 /// The most stored values that one command may read. Even a delete reads the value, to count the key.

@@ -185,7 +185,7 @@ mod tests {
         let (clock, mut effects) = (kv::Clock { now_ms: 0, once_ms: 1, slack_ms: 0 }, Vec::new());
         let mut store = MemoryDisk::default().store();
         let reply = kv::write(&command, &Default::default(), clock, &mut store, &mut effects);
-        assert_eq!((kv::check(&command), effects.len()), (Ok(()), kv::MAX_EFFECTS));
+        assert_eq!((kv::check(&command), effects.len()), (Ok(()), 2 * kv::MAX_COMMAND_KEYS));
 
         let client = Some((Ticket { session: 0, number: 0, floor: 0 }, reply.unwrap()));
         let (authors, seal) = Default::default();

@@ -9,7 +9,7 @@
 
 use std::vec;
 
-use countersign_kv::{MAX_REPLY_BYTES, are_one_group, item_bytes};
+use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES, are_one_group, item_bytes};
 use countersign_types::command::{Command, Fault, Mark, Op, Reply, Value, Write};
 use countersign_types::encoded::Buffer;
 use countersign_types::keys::group;
@@ -46,11 +46,11 @@ pub(crate) struct Scatter {
 }
 
 impl Scatter {
-    /// Whether the operation can be divided, and has keys of several tags.
+    /// Whether the operation can be divided, and has keys of several tags or more than one command may name.
     pub(crate) fn suits(op: &Op) -> bool {
         let is_delete = matches!(op, Op::Write(write) if matches!(**write, Write::Delete { .. }));
         (is_delete || matches!(op, Op::GetMany { .. } | Op::Exists { .. }))
-            && !are_one_group(op.keys().map(|key| &key[..]))
+            && (op.key_count() > MAX_COMMAND_KEYS || !are_one_group(op.keys().map(|key| &key[..])))
     }
 
     pub(crate) fn new(op: Op) -> Self {

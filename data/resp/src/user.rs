@@ -203,7 +203,9 @@ impl Keys {
             .0
             .iter()
             .filter_map(|prefix| resolve(prefix, tag))
-            .map(|prefix| Span::prefixed(&prefix.concat()));
+            .map(|prefix| prefix.concat())
+            .filter(|prefix| prefix.len() <= keys::MAX_KEY_BYTES)
+            .map(|prefix| Span::prefixed(&prefix));
         let later_tags = Span::prefixed(tag).end.map(|start| Span { start, end: None });
         let parts =
             own.chain(later_tags).map(|part| part.intersection(&span)).filter(|part| !part.is_empty());

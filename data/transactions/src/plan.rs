@@ -25,6 +25,16 @@ pub fn step(tag: &Bytes, ask: Ask) -> Command {
     Command::Across(Box::new(TagStep { tag: tag.clone(), ask }))
 }
 
+/// A tag with more rows than one step may lock, which must be the home. Each key brings one id at most, so no two are such.
+fn too_large_to_lock(wants: &[Want]) -> Option<Bytes> {
+    if wants.len() <= kv::MAX_COMMAND_KEYS {
+        return None;
+    }
+    let mut rows = BTreeMap::<_, usize>::new();
+    wants.iter().for_each(|want| *rows.entry(tag_of(want.space, &want.key)).or_default() += 1);
+    rows.into_iter().find(|(_, rows)| *rows > kv::MAX_COMMAND_KEYS).map(|(tag, _)| tag[..].into())
+}
+
 /// The steps have no name yet.
 pub struct Plan {
     pub home: Bytes,
@@ -50,7 +60,8 @@ impl Plan {
             (ops.iter().map(kv::check_op).sum::<Result<usize, _>>()?, !watches.is_empty());
         let (name, wants) = (Name::default(), locks::wants(&ops, &watches));
         heat.note(ops.iter().flat_map(kv::changes).filter_map(|(key, change)| change.and(Some(key))));
-        let home = Bytes::from(keys::group(&heat.home(&wants).ok_or("the command names no key")?.key));
+        let busiest = keys::group(&heat.home(&wants).ok_or("the command names no key")?.key);
+        let home = too_large_to_lock(&wants).unwrap_or_else(|| busiest.into());
         let plan = Self::divide(
             home,
             Decide { name, since, ops, watches, given: Vec::new(), only_repeats: false },

@@ -1,13 +1,15 @@
-# A transaction of 2,601 keys is refused for naming over 5,000
+# A transaction of 2,601 keys was refused for naming over 5,000
 
-**Found by** the independent test of transactions. Open.
+**Found by** the independent test of transactions.
 
-**How it shows.** An `EXEC` of 2,600 `ONCE` writes in one tag, and one in another, gets `ERR` if the second tag is its home. Nothing is written.
+**How it showed.** An `EXEC` of 2,600 `ONCE` writes in one tag, and one in another, got `ERR` if the second tag was its home. Nothing was written.
 
-**Cause.** The check of a `Lock` counts ids and the list of locks as keys.
+**Cause.** A tag that is not the home locks its ids too. `Finish` changes two rows for each lock, and copies refuse an entry of over 10,000. So the check of a `Lock` counts ids as keys.
 
-**What failed.** We bounded keys and ids apart. The script then held, but a test with 4,999 such writes showed that their locks were never freed, and the range kept changing its leader. `Finish` changes two rows for each lock, and copies refuse an entry of over 10,000. That is why ids were counted, so the change is undone. A fix must double that bound, which also limits what a lying leader can log, or finish a tag in several entries.
+**What failed.** We first bounded keys and ids apart. The script then held, but with 4,999 such writes the locks were never freed, and the range kept changing its leader.
 
-A repeat of such a transaction that was made through another router does [get its first reply](repeat-across-tags-gets-err.md).
+**Fix.** A tag with over 5,000 rows becomes the home, which takes no locks. A transaction has 10,000 rows at most, so no two tags are that large. Two can have exactly 5,000, so an entry may now change 10,001 rows: those, their locks and the list of them.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `a_transaction_of_the_most_keys_runs_though_each_has_an_id`, which failed without the fix. The test of a liar's oversized entries moved by that one row. The script has this file's name.
+
+**Cost.** Such a transaction may lock a busier tag than its home.

@@ -1,13 +1,15 @@
-# `MGET`, `EXISTS` and `DEL` of over 5,000 keys of one tag are refused
+# `MGET`, `EXISTS` and `DEL` of over 5,000 keys of one tag were refused
 
-**Found by** the independent test of clients, and the list of promises. Open.
+**Found by** the independent test of clients, and the list of promises.
 
-**How it showed.** The manual said that beyond the limits each key stands alone. But over 5,000 keys of one tag get `ERR`. The same page also said that a command is atomic whichever keys it names.
+**How it showed.** The manual says that beyond the limits each key stands alone. But over 5,000 keys of one tag got `ERR`, and ran if one more key had another tag.
 
-**Cause.** Only commands of several tags run in parts. Within a tag they have always been atomic or refused.
+**Cause.** Only commands of several tags ran in parts.
 
-**No fix.** We reworded the manual to match, and took that back, since a weaker promise mends nothing. It now does say that `MULTI` makes any of them atomic or refused.
+**Fix.** These run in parts too. Inside `MULTI` they are still atomic or refused.
 
-**What we tried.** We first let one tag run in parts too. That turns a clear error into a delete that is silently not atomic, so it was undone. Refusing all such commands would break programs that follow the manual, such as a clean-up that deletes 10,000 untagged keys at once. Making them atomic would mean locks and log entries without a bound.
+**Options.** We had made this change once and undone it, since it turns a clear error into a delete that is not atomic. But the manual has always promised just that, and one rule for all tags is easier to rely on than a refusal that one more key lifts. Refusing all such commands would break programs that follow the manual, such as a clean-up that deletes 10,000 untagged keys at once. Making them atomic would mean locks and log entries without a bound.
 
-**Tests.** `too_many_keys_of_one_tag_are_refused_at_once_and_a_pipeline_of_as_many_is_not`, which is older. The script is `long-delete-in-one-tag-refused`, and is expected to fail.
+The manual also said, with no condition, that commands are strictly serializable. That sentence now names the limits, as its table of commands always did.
+
+**Test.** `too_many_keys_of_one_tag_run_in_parts_but_are_refused_in_a_transaction`, which failed without the fix, and had asserted the refusal before. The script has this file's name.

@@ -1,11 +1,11 @@
-# A long tag stops another user's `SCAN`
+# A long tag stopped another user's `SCAN`
 
-**Found by** the independent test of the clients. It is open.
+**Found by** the independent test of the clients.
 
-**How it shows.** It always ended in "key is too large".
+**How it showed.** It always ended in "key is too large".
 
-**Cause,** by reading. To skip the tag, the router starts from the tag and the prefix together, which is longer than any key.
+**Cause.** To skip the tag, the router started from the tag and the user's prefix together, which was longer than any key.
 
-**Not tried.** Skip the whole tag if no such key can exist.
+**Fix.** No key can have such a prefix, so the scan skips it with the rest of the tag. It costs nothing.
 
-**Test.** The script `long-tag-stops-others-scan`, which is expected to fail.
+**Test.** `a_scan_passes_a_tag_that_is_too_long_for_its_users_prefix`, which failed without the fix. The script has this file's name.

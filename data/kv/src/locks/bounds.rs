@@ -42,12 +42,11 @@ pub(crate) fn step_bytes(step: &TagStep) -> usize {
     own + item_bytes(&step.tag) + step.watches().iter().map(|(key, _)| item_bytes(key)).sum::<usize>()
 }
 
-/// What it counts for against [`MAX_COMMAND_KEYS`](crate::MAX_COMMAND_KEYS). A `ONCE` id that is locked counts as a key,
-/// and so does the list of what is locked.
+/// What it counts for against [`MAX_COMMAND_KEYS`](crate::MAX_COMMAND_KEYS). A `ONCE` id that is locked counts as a key.
 pub(crate) fn step_keys(step: &TagStep) -> usize {
     let keys = |it: &Decide| it.watches.len() + it.ops.iter().map(Op::key_count).sum::<usize>();
     match &step.ask {
-        Ask::Lock(Lock { wants, watches, .. }) => wants.len().max(watches.len()) + 1,
+        Ask::Lock(Lock { wants, watches, .. }) => wants.len().max(watches.len()).max(1),
         Ask::Decide(decide) => keys(decide),
         // Each has an outcome to store.
         Ask::DecideEach(each) => each.iter().map(|decide| keys(decide) + 1).sum(),

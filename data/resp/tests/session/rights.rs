@@ -186,3 +186,10 @@ fn known_issue_a_scan_takes_as_many_calls_beside_thousands_of_others_tags() {
     let keys = Vec::from_iter((0..11_000).map(|number| format!("{{c{number}}}o")));
     assert_eq!(scan(&keys, &["{*}p"], "").len(), 1, "the scan shows that there are many");
 }
+
+#[test]
+fn a_scan_passes_a_tag_that_is_too_long_for_its_users_prefix() {
+    let tag = "n".repeat(4_091);
+    let keys = Vec::from_iter((0..999).map(|at| format!("{{{tag}}}{at}")).chain(["{z}:record:1".into()]));
+    assert_eq!(scan(&keys, &["{*}:record:"], "").concat(), ["{z}:record:1"]);
+}

@@ -62,3 +62,24 @@ fn a_full_disk_takes_no_transaction_that_would_lock_or_log_much_even_if_it_only_
     cluster.heal();
     assert!(takes.into_iter().all(|take| cluster.ask(0, Command::One(take)).is_ok()));
 }
+
+#[test]
+fn a_transaction_of_the_most_keys_runs_though_each_has_an_id() {
+    for counts in [[2_600, 1], [4_999, 1], [2_500, 2_500]] {
+        let mut cluster = two_ranges(3);
+        let keys = ["a", "z"].into_iter().zip(counts);
+        let keys = keys.flat_map(|(tag, count)| (0..count).map(move |at| bytes(&format!("{{{tag}}}{at}"))));
+        let ops = Vec::from_iter(keys.map(|key| {
+            let steps = vec![Step { key: key.clone(), kind: StepKind::Adjust { delta: 5, floor: None } }];
+            Op::Once { id: key, write: Write::Steps { steps }.into() }
+        }));
+        let command = Command::transaction(Vec::new(), ops);
+        let value = |op: &Op| if op.writes() { Value::Balances(vec![5]) } else { Value::Ok };
+        let first = Ok(Reply::Each(command.ops().iter().map(value).collect()));
+        for router in 0..2 {
+            let reply = cluster.ask(router, command.clone());
+            assert!(reply == first, "{counts:?}: {:?}", reply.err());
+        }
+        assert_eq!(cluster.ask(1, get("{a}0")), found("5"), "its locks are freed");
+    }
+}
