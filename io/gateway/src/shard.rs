@@ -633,10 +633,53 @@ fn is_over(until: &mut Option<Instant>) -> bool {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::net::TcpStream;
 
     use countersign_types::command::{Reply, Value};
 
     use super::*;
+
+    fn connect(
+        shard: &mut Shard,
+        listener: &std::net::TcpListener,
+        registry: &Registry,
+        input: &[u8],
+    ) -> TcpStream {
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(input).unwrap();
+        let socket = listener.accept().unwrap().0;
+        socket.peek(&mut [0]).and_then(|_| socket.set_nonblocking(true)).unwrap();
+        let stream = Stream::accepted(mio::net::TcpStream::from_std(socket), None).unwrap();
+        shard.open(stream, false, registry, 0);
+        client
+    }
+
+    #[test]
+    fn bulk_loads_that_are_being_refused_let_the_line_move() {
+        const LOADS: usize = 200;
+        let (listener, poll) =
+            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let mut shard = Shard::new(0, Arc::new(Gauges::new(1)), service);
+        let mut clients = Vec::new();
+        for index in 0..=LOADS {
+            clients.push(connect(&mut shard, &listener, poll.registry(), b"AUTH sesame\r\n"));
+            shard.read(index, Admission::Admit, READ_BYTES);
+            let request = format!("SET a {}\r\n", "v".repeat(1_000));
+            clients[index].write_all(request.repeat(if index < LOADS { 100 } else { 1 }).as_bytes()).unwrap();
+            let connection = shard.slots.all[index].connection.as_mut().unwrap();
+            while !connection.can_read() {
+                connection.stream.arrived_bytes().unwrap();
+            }
+            shard.admission.join(index, 0);
+        }
+        let mut before = 0;
+        while !shard.admission.is_empty() {
+            before = shard.counts.input_bytes as usize;
+            shard.refuse_overdue(10_000);
+        }
+        assert!(before < LOADS * 40_000, "{before} bytes were refused before the last one's turn");
+    }
 
     #[test]
     fn a_result_within_a_turn_frees_the_next_command_and_leaves_in_that_turn() {
@@ -645,13 +688,7 @@ mod tests {
         let service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
         let mut shard = Shard::new(0, Arc::new(Gauges::new(1)), service);
         let _clients = [(); 2].map(|()| {
-            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            client.write_all(b"AUTH sesame\r\nGET a\r\nSET a 1\r\n").unwrap();
-            let socket = listener.accept().unwrap().0;
-            socket.peek(&mut [0]).and_then(|_| socket.set_nonblocking(true)).unwrap();
-            let stream = Stream::accepted(mio::net::TcpStream::from_std(socket), None).unwrap();
-            shard.open(stream, false, poll.registry(), 0);
-            client
+            connect(&mut shard, &listener, poll.registry(), b"AUTH sesame\r\nGET a\r\nSET a 1\r\n")
         });
         (0..2).for_each(|index| _ = shard.slots.wake(index));
         let (mut reads, mut writes) = (Vec::new(), 0);

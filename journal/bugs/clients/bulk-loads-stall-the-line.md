@@ -8,6 +8,6 @@
 
 **Fix.** Each overdue connection first gets its part of the turn. What is left then finishes them in order.
 
-**Test.** The script, which held in its one run, with 1.2 s. That was a development build, and the run before was a release. There is no smaller test yet, so the script is still listed as open.
+**Test.** `bulk_loads_that_are_being_refused_let_the_line_move`. Without the fix, 17 MB were refused before the last connection had its turn. A first form with twelve loads passed without the fix too, and was replaced.
 
 **Cost.** Not measured.
