@@ -6,4 +6,3 @@ They lie in `unapplied/`, and most hold their own journal pages. None has passed
 
 | Patch | What it mends | What it needs |
 |---|---|---|
-| `repeats-and-snapshots` | Repeats under `ONCE` beside watches, snapshots between distant sites | Runs on real processes. It lets commits pause for longer |

@@ -42,6 +42,11 @@ pub fn slow_pause_factor(members: u64) -> u64 {
     5 * pause_factor(members) - 4
 }
 
+/// The most that a driver may ask for the pause of commits across tags. Earlier commits need about six round trips to end.
+pub fn long_drain_factor(members: u64) -> u64 {
+    slow_pause_factor(members).max(8)
+}
+
 /// A backup's snapshot lasts this long after the backup last renewed it, which is the time in which it can be resumed.
 pub const LEASE_MS: Millis = USUAL_LIFE_MS;
 /// A backup that has not renewed its lease for this long has stopped.
@@ -151,8 +156,9 @@ impl Command {
 pub enum CutRequest {
     /// Changes nothing. It brings the link up, so that no write waits for a handshake.
     Prepare,
-    /// Let no transaction across tags commit until the hold, and reply once those that have are all finished.
-    Drain,
+    /// Let no transaction across tags commit until the hold, and reply once those that have are all finished. A long one may last
+    /// for [`long_drain_factor`].
+    Drain { is_long: bool },
     /// Pause writes, and note each copy's last change.
     Hold,
     /// The moment has passed. A copy that has not changed since the hold with this root may open the snapshot.
@@ -168,6 +174,8 @@ pub enum CutReply {
         rest_ms: Millis,
         /// It has lately taken part in a transaction across tags, so all nodes should drain before they hold.
         has_transactions: bool,
+        /// Its usual round trip is long, or drains keep proving too short. So a longer one would succeed.
+        drains_slowly: bool,
     },
     Drained,
     /// With the root of the tree over its copies' last changes.

@@ -149,10 +149,12 @@ impl Cuts {
         now_ms: Millis,
     ) -> Option<CutReply> {
         let reply = match request {
-            CutRequest::Prepare => {
-                Some(CutReply::Prepared { rest_ms: self.pause.rest_ms(now_ms), has_transactions: false })
-            }
-            CutRequest::Drain => None,
+            CutRequest::Prepare => Some(CutReply::Prepared {
+                rest_ms: self.pause.rest_ms(now_ms),
+                has_transactions: false,
+                drains_slowly: false,
+            }),
+            CutRequest::Drain { .. } => None,
             CutRequest::Hold => Some(self.hold(id, last_changes, now_ms)),
             CutRequest::Resume { root, proof } => Some(self.resume(id, root, proof, now_ms)),
             CutRequest::Forget => {

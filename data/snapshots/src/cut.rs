@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_router::Router;
 use countersign_types::moment::{Digest, Proof, Tree};
-use countersign_types::snapshot::{self, CutReply, CutRequest, SnapshotId, pause_factor, slow_pause_factor};
+use countersign_types::snapshot::{
+    self, CutReply, CutRequest, SnapshotId, long_drain_factor, pause_factor, slow_pause_factor,
+};
 use countersign_types::{Millis, ProcessId, Role};
 
 use crate::limits::{
@@ -53,6 +55,9 @@ pub struct Cut {
     /// How a node has ended the attempt.
     refused: Option<Ended>,
     has_transactions: bool,
+    /// Whether those are likely to need a long drain, and when every node would grant one.
+    is_drain_long: bool,
+    all_rested_ms: Millis,
     members: u64,
 }
 
@@ -79,6 +84,8 @@ impl Cut {
             rested_ms: now_ms,
             refused: None,
             has_transactions: false,
+            is_drain_long: false,
+            all_rested_ms: now_ms,
             members: router.log().map().serving_members(),
         }
     }
@@ -86,14 +93,17 @@ impl Cut {
     /// A hold that is confirmed after its round is never resumed, since it may have begun after the moment.
     pub fn absorb(&mut self, node: ProcessId, reply: CutReply, now_ms: Millis) {
         let next = match (self.awaited.get(&node), reply) {
-            (Some(CutRequest::Prepare), CutReply::Prepared { rest_ms, has_transactions }) => {
+            (Some(CutRequest::Prepare), CutReply::Prepared { rest_ms, has_transactions, drains_slowly }) => {
+                let can_be_longer = long_drain_factor(self.members) > slow_pause_factor(self.members);
+                self.is_drain_long |= has_transactions && can_be_longer && drains_slowly;
+                self.all_rested_ms = self.all_rested_ms.max(now_ms.saturating_add(rest_ms));
                 self.has_transactions |= has_transactions;
                 // No one node can put snapshots off for good.
                 self.rested_ms =
                     self.rested_ms.max(now_ms + rest_ms.min(1_000 * slow_pause_factor(self.members)));
                 CutRequest::Hold
             }
-            (Some(CutRequest::Drain), CutReply::Drained) => CutRequest::Hold,
+            (Some(CutRequest::Drain { .. }), CutReply::Drained) => CutRequest::Hold,
             (Some(CutRequest::Hold), CutReply::Held { root }) => {
                 CutRequest::Resume { root, proof: Proof::default() }
             }
@@ -114,14 +124,22 @@ impl Cut {
     }
 
     /// Asking the ranges takes a large cluster seconds. So while it `has_time`, it wants every node, and wants them soon.
-    pub fn advance(&mut self, router: &mut Router, has_time: bool, now_ms: Millis) -> Option<Ended> {
+    /// A long drain that began once the command `is_ending` would end after it.
+    pub fn advance(
+        &mut self,
+        router: &mut Router,
+        (has_time, is_ending): (bool, bool),
+        now_ms: Millis,
+    ) -> Option<Ended> {
         if self.refused.is_some() {
             return self.refused;
         }
         let (factor, slow_factor) = (pause_factor(self.members), slow_pause_factor(self.members));
+        let drain_factor = if self.is_drain_long { long_drain_factor(self.members) } else { slow_factor };
         let has_lasted = |round, limit_ms: Millis| self.round == round && now_ms >= self.held_ms + limit_ms;
         let are_slow_overdue = has_lasted(Round::HoldSlow, EARLY_ROUNDS_MS * slow_factor);
-        let is_undrained = has_lasted(Round::Drain, DRAIN_ROUND_MS * slow_factor) && !self.awaited.is_empty();
+        let is_undrained =
+            has_lasted(Round::Drain, DRAIN_ROUND_MS * drain_factor) && !self.awaited.is_empty();
         // A node on probation is slow, and has most likely handed its ranges over.
         let can_spare = || self.awaited.keys().all(|&node| router.is_ailing(node));
         let is_overdue = is_undrained || has_lasted(Round::Hold, HOLD_ROUND_MS * factor);
@@ -143,9 +161,13 @@ impl Cut {
             }
             let has_slow = is_large(router) && self.replied.keys().any(|&node| router.is_on_probation(node));
             self.round = match self.round {
+                Round::Prepare if self.is_drain_long && !is_ending && now_ms < self.all_rested_ms => {
+                    return None;
+                }
                 Round::Prepare if self.has_transactions => {
-                    self.held_ms = now_ms;
-                    self.replied.values_mut().for_each(|next| *next = CutRequest::Drain);
+                    let is_long = self.is_drain_long && !is_ending;
+                    (self.held_ms, self.is_drain_long) = (now_ms, is_long);
+                    self.replied.values_mut().for_each(|next| *next = CutRequest::Drain { is_long });
                     Round::Drain
                 }
                 Round::Prepare if has_slow => {

@@ -26,20 +26,32 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Hash, Millis, Now, Span};
 use slab::Slab;
 
-use limits::{BATCH_REQUESTS, MAX_COMMANDS, REQUESTS};
+use limits::{BATCH_REQUESTS, MAX_COMMANDS, PROMPT_MS, REQUESTS, REVIEW_MS};
 pub use operation::extra_ms;
 use operation::{Next, Operation};
 use window::Window;
 
 const FIRST_OWN_TAG: u64 = u64::MAX - (*REQUESTS.end() + BATCH_REQUESTS) as u64;
 
+struct Request {
+    /// Its operation's.
+    place: usize,
+    /// The keys that it should reach.
+    span: Span,
+    since_ms: Millis,
+    /// It waits in the router for a range that has no leader. That costs no node anything, so it leaves the window.
+    is_stuck: bool,
+}
+
 pub struct Driver {
     seed: u64,
     ids_drawn: u64,
     /// Each with its caller's tag.
     operations: Slab<(u64, Operation)>,
-    /// For each of the driver's own requests, its operation, the keys that it should reach, and when it was made.
-    requests: Slab<(usize, Span, Millis)>,
+    requests: Slab<Request>,
+    /// How many of those are stuck, and when they were last looked at.
+    stuck: usize,
+    reviewed_ms: Millis,
     window: Window,
     /// The batches that wait for room.
     unsent: VecDeque<(usize, Vec<Span>)>,
@@ -50,7 +62,7 @@ impl Driver {
     /// `seed` must differ from every other driver's, since snapshots are named from it.
     pub fn new(seed: u64) -> Self {
         let (operations, requests, window, unsent, done) = Default::default();
-        Self { seed, ids_drawn: 0, operations, requests, window, unsent, done }
+        Self { seed, ids_drawn: 0, operations, requests, stuck: 0, reviewed_ms: 0, window, unsent, done }
     }
 
     /// As [`Router::submit`]. The top 50 bits of `tag` must not all be set.
@@ -91,7 +103,9 @@ impl Driver {
     }
 
     pub fn absorb(&mut self, router: &Router, now: Now, tag: u64, result: Result<Reply, Failure>) {
-        let (place, span, since_ms) = self.requests.remove((tag - FIRST_OWN_TAG) as usize);
+        let Request { place, span, since_ms, is_stuck } =
+            self.requests.remove((tag - FIRST_OWN_TAG) as usize);
+        self.stuck -= usize::from(is_stuck);
         self.window.note_reply(now.steady_ms - since_ms, router.log().charter().members.len());
         // The range has split since the span was learnt.
         if let Some(rest) = self.operations[place].1.absorb(span, result) {
@@ -124,7 +138,7 @@ impl Driver {
                 SnapshotId::new(owner, u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
             };
             let unsent = self.unsent.iter().filter_map(|(of, spans)| Some((*of, spans.first()?)));
-            let awaited = self.requests.iter().map(|(_, (of, span, _))| (*of, span)).chain(unsent);
+            let awaited = self.requests.iter().map(|(_, it)| (it.place, &it.span)).chain(unsent);
             let first_awaited =
                 || awaited.filter(|(of, _)| *of == place).map(|(_, span)| span.start.clone()).next();
             match operation.next(router, (now.steady_ms, may_linger), fresh_id, first_awaited) {
@@ -138,15 +152,34 @@ impl Driver {
 
     fn send(&mut self, router: &mut Router, now: Now) {
         let members = router.log().charter().members.len();
-        while self.requests.len() < self.window.requests(members)
-            && let Some((place, spans)) = self.unsent.front_mut()
+        if !self.unsent.is_empty() && now.steady_ms >= self.reviewed_ms + REVIEW_MS {
+            self.find_stuck(router, now.steady_ms);
+        }
+        while self.requests.len() < (self.window.requests(members) + self.stuck).min(*REQUESTS.end())
+            && !self.unsent.is_empty()
         {
+            // What a command clears away after its answer can wait.
+            let is_awaited =
+                |(place, _): &(usize, _)| self.operations.get(*place).is_some_and(|(_, it)| !it.is_answered);
+            let next = self.unsent.iter().position(is_awaited).unwrap_or(0);
+            let (place, spans) = &mut self.unsent[next];
             for span in spans.drain(spans.len().saturating_sub(BATCH_REQUESTS)..) {
                 let step = self.operations[*place].1.step(span.clone());
-                let tag = FIRST_OWN_TAG + self.requests.insert((*place, span, now.steady_ms)) as u64;
+                let request = Request { place: *place, span, since_ms: now.steady_ms, is_stuck: false };
+                let tag = FIRST_OWN_TAG + self.requests.insert(request) as u64;
                 router.submit(now, tag, Command::Snapshot(Box::new(step)));
             }
-            self.unsent.pop_front_if(|(_, spans)| spans.is_empty());
+            if spans.is_empty() {
+                self.unsent.remove(next);
+            }
+        }
+    }
+
+    fn find_stuck(&mut self, router: &Router, now_ms: Millis) {
+        self.reviewed_ms = now_ms;
+        for (_, it) in self.requests.iter_mut().filter(|(_, it)| !it.is_stuck) {
+            it.is_stuck = now_ms >= it.since_ms + PROMPT_MS.end() && router.lacks_leader(&it.span.start);
+            self.stuck += usize::from(it.is_stuck);
         }
     }
 }

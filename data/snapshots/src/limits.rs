@@ -19,6 +19,8 @@ pub const PROMPT_FACTOR: Millis = 2;
 pub const PROMPT_MS: RangeInclusive<Millis> = 150..=400;
 /// That many prompt replies make room for one more request, and each late one for one fewer.
 pub const REPLIES_PER_REQUEST: usize = 2;
+/// While requests wait for room, the driver looks this often for those that hold theirs in vain.
+pub const REVIEW_MS: Millis = 100;
 /// Ranges that failed a request are asked again after this long.
 pub const ASK_AGAIN_MS: Millis = 200;
 /// A command that has had its answer asks only so many of them, so that all such fill half of the smallest window.

@@ -52,7 +52,7 @@ pub struct Operation {
     refusal: Option<Refusal>,
     /// Earlier attempts' snapshots that are still to be dropped.
     lost: Vec<SnapshotId>,
-    is_answered: bool,
+    pub is_answered: bool,
 }
 
 impl Operation {
@@ -133,7 +133,7 @@ impl Operation {
                     self.stage = Stage::Nodes(Cut::new(self.attempt, router, now_ms));
                 }
                 (Stage::Nodes(cut), Manage::Create { life_ms, .. }) => {
-                    match cut.advance(router, has_time, now_ms) {
+                    match cut.advance(router, (has_time, is_last_attempt), now_ms) {
                         None => return Next::Wait,
                         Some(Ended::Resumed(id)) => {
                             self.id = id;

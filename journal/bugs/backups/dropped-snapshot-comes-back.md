@@ -8,6 +8,6 @@
 
 **What we did not do.** Counting a drop as a change would void the proof in every case. But drops are not paused, so any drop could then fail another snapshot.
 
-**Still open.** The list holds 16 ids. An independent test of this fix made and dropped 17 more snapshots before the handover, and the first came back in 3 of 3 runs. Keeping each id for as long as the node has its proof should mend that, and has not been tried.
+**The second fix.** The list held 16 ids. An independent test of this fix made and dropped 17 more snapshots before the handover, and the first came back in 3 of 3 runs. An id now stays for as long as the node has its proof, or a hold that may yet get one. The test below failed without that, and the script is `dropped-snapshot-returns-after-sixteen`.
 
 **Tests.** `a_leader_that_was_not_told_to_forget_a_snapshot_does_not_open_it_again_once_it_is_dropped`, and the script `dropped-snapshot-comes-back`.

@@ -1,11 +1,13 @@
-# Snapshots that are repeated in an outage blame sound ranges
+# Snapshots that were repeated in an outage blamed sound ranges
 
-**Found by** the independent test of [the fix for lingering drops](lingering-drops-fill-window.md). Open.
+**Found by** the independent test of [the fix for lingering drops](lingering-drops-fill-window.md).
 
-**How it shows.** Half of 400 ranges are down, and a client repeats `SNAPSHOT CREATE` at once on `TRYAGAIN`. Later refusals blame up to all 400. With 12 s between the repeats the count is right.
+**How it showed.** Half of 400 ranges were down, and a client repeated `SNAPSHOT CREATE` at once on `TRYAGAIN`. Later refusals blamed up to all 400.
 
-**Cause.** Not traced. The finder's reading is that each refused snapshot's first round of drops still fills the router's window.
+**Cause.** Earlier commands' requests to ranges that were down kept their places in the driver's window for seconds, and their unsent ones stood first in its queue. A new command asked no range, and counted all as silent.
 
-**Why it is open.** We tried no fix. The refusal is right, and only its count is wrong.
+**Fix.** A request that has waited 400 ms for a range with no leader leaves the window. Commands that have yet to answer go before those that are clearing away.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `a_snapshot_that_is_repeated_at_once_in_an_outage_blames_only_the_ranges_that_are_down`, which blamed 400 for 204 without the fix. The script has this file's name.
+
+**Cost.** In an outage a router holds more requests, up to the largest window. They reach the nodes together when their ranges return.

@@ -12,4 +12,4 @@
 
 **Cost.** While some ranges stay down, those that have come back drop the snapshot later.
 
-**Left.** The first round of drops still asks every range, so the count can be too high for some seconds after a refusal. The drops still count as failing requests in `health` while a range is down.
+**Left.** The first round of drops [was mended later](first-drops-fill-window.md). The drops still count as failing requests in `health` while a range is down.

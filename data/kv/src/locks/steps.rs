@@ -62,16 +62,16 @@ pub fn resolved_by(reply: &Reply) -> Option<Name> {
     }
 }
 
-/// Whether a transaction has committed in a range with these `bounds`, and is not known to be finished elsewhere.
-pub fn has_outcome(bounds: &Span, rows: &mut dyn Rows) -> Result<bool, DiskError> {
-    let mut is_found = false;
+/// The row of a transaction that has committed in a range with these `bounds`, and is not known to be finished elsewhere.
+pub fn first_outcome(bounds: &Span, rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+    let mut found = None;
     if rows.may_have_locks() {
         rows.scan(Space::Locks, &once::span(bounds), false, &mut |key, value| {
-            is_found = value.is_some() && is_outcome(key);
-            !is_found
+            found = (value.is_some() && is_outcome(key)).then(|| key.into());
+            found.is_none()
         })?;
     }
-    Ok(is_found)
+    Ok(found)
 }
 
 fn stored(value: &impl Serialize) -> Bytes {

@@ -184,7 +184,7 @@ pub fn open(
     let mut list = List::load(bounds, source)?.unexpired(clock);
     if list.epoch_of(id).is_some()
         || (list.is_full(id) && !id.is_backups())
-        || locks::has_outcome(bounds, source)?
+        || locks::first_outcome(bounds, source)?.is_some()
     {
         return Ok(Vec::new());
     }

@@ -115,7 +115,7 @@ impl Checker {
                 meaning = copy.ahead.meaning_for(work.meaning);
                 work.meaning = meaning;
             }
-            copy.ahead.note_if_opening(&payload, index);
+            copy.ahead.note_if_opening(&payload, index, env);
             let outcome = match payload {
                 Payload::Other(action) => match *action {
                     // It is applied on its own, since the keys that it brings may turn out not to be here.

@@ -30,10 +30,20 @@ use crate::limits::*;
 use crate::trust::clock;
 use crate::work::budget::{Blocked, Class};
 
+/// More than honest drivers can open while a hold waits for its resume. It bounds what a liar can have a copy list.
+const MOST_OPENED: usize = 1 << 10;
+
 impl Ahead {
-    fn note_opened(&mut self, id: SnapshotId, index: Index) {
+    /// An older one stays for as long as the node has, or may yet get, the proof that would open it again.
+    fn note_opened(&mut self, id: SnapshotId, index: Index, env: &Env) {
         self.opened.retain(|it| *it != (id, index));
-        self.opened.drain(..self.opened.len().saturating_sub(MAX_OPEN - 1));
+        let mut older = self.opened.len().saturating_sub(MAX_OPEN - 1);
+        self.opened.retain(|&(id, _)| {
+            let is_recent = older == 0;
+            older = older.saturating_sub(1);
+            is_recent || env.local.cuts.under_way(env.now()).any(|it| it.is_none_or(|it| it == id))
+        });
+        self.opened.drain(..self.opened.len().saturating_sub(MOST_OPENED - 1));
         self.opened.push((id, index));
     }
 
@@ -46,9 +56,9 @@ impl Ahead {
 
     /// For an entry that has been [named](name).
     #[inline]
-    pub fn note_if_opening(&mut self, payload: &Payload, index: Index) {
+    pub fn note_if_opening(&mut self, payload: &Payload, index: Index, env: &Env) {
         if let Payload::Work(Work { job: Job::Open(id), .. }) = payload {
-            self.note_opened(*id, index);
+            self.note_opened(*id, index, env);
         }
     }
 }
@@ -155,7 +165,7 @@ impl Opener {
                 Ok(effects) if effects.is_empty() => {}
                 Ok(effects) => {
                     writes.log_upkeep(copy, Job::OpenBy(proof.into()), clock, effects, out);
-                    copy.ahead.note_opened(id, copy.ahead.through.index);
+                    copy.ahead.note_opened(id, copy.ahead.through.index, env);
                 }
                 Err(blocked) => return Ok(Err(blocked)),
             }

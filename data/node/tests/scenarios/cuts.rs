@@ -437,14 +437,46 @@ fn a_snapshot_that_was_refused_in_an_outage_is_dropped_after_it() {
 
 #[test]
 fn a_leader_that_was_not_told_to_forget_a_snapshot_does_not_open_it_again_once_it_is_dropped() {
-    let mut cluster = cluster_with("a");
-    let resumes = hold(&mut cluster);
-    ask(&mut cluster, &resumes);
-    assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
-    let drop = RangeStep { span: Span::default(), snapshot: id(&resumes), phase: Phase::Drop };
-    call(&mut cluster, Command::Snapshot(drop.into())).unwrap();
-    cluster.crash(cluster.voters()[0]);
-    assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE);
+    for later_snapshots in [0, 20] {
+        let mut cluster = cluster_with("a");
+        let resumes = hold(&mut cluster);
+        ask(&mut cluster, &resumes);
+        assert_eq!(get_then(&mut cluster, &resumes, "a"), found("before"));
+        let drop = RangeStep { span: Span::default(), snapshot: id(&resumes), phase: Phase::Drop };
+        call(&mut cluster, Command::Snapshot(drop.into())).unwrap();
+        for _ in 0..later_snapshots {
+            let Managed::Created(id, _) = manage(&mut cluster, CREATE) else { panic!("it was refused") };
+            manage(&mut cluster, Manage::Drop(id));
+        }
+        cluster.crash(cluster.voters()[0]);
+        assert_eq!(get_then(&mut cluster, &resumes, "a"), GONE, "after {later_snapshots} more");
+    }
+}
+
+const CREATE: Manage = Manage::Create { life_ms: 60_000, owner: Owner::BACKUP };
+
+fn manage(cluster: &mut Cluster, manage: Manage) -> Managed {
+    match cluster.ask(1, Command::Snapshots(manage.into())) {
+        Ok(Reply::Snapshots(managed)) => *managed,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_repeated_at_once_in_an_outage_blames_only_the_ranges_that_are_down() {
+    let mut cluster = Cluster::new(6, 400);
+    let lost = cluster.with_role(Role::Node)[..3].to_vec();
+    let map = cluster.map();
+    let is_down = |&range: &_| map.voters(range).iter().filter(|seat| lost.contains(&seat.node)).count() > 1;
+    let down = map.overlapping(&Span::default()).filter(is_down).count() as u64;
+    lost.into_iter().for_each(|node| cluster.crash(node));
+    cluster.run(8_000);
+    for repeat in 0..4 {
+        let refusal = manage(&mut cluster, CREATE);
+        let is_right =
+            matches!(refusal, Managed::Refused(Refusal::Unanswered { ranges, .. }) if ranges == down);
+        assert!(is_right, "{down} ranges are down, and repeat {repeat} got {refusal:?}");
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use countersign_types::snapshot::{CutReply, CutRequest, Manage, Managed, Owner, 
 
 use super::*;
 use crate::cluster::FIRST;
+use crate::congestion::Queues;
 use crate::cuts;
 
 fn create() -> Command {
@@ -89,7 +90,7 @@ fn a_snapshot_is_made_while_payments_never_stop_and_fails_none_of_them() {
 fn a_drain_lets_payments_finish_and_pauses_commits_only_briefly() {
     let mut cluster = unfinished();
     let (finish, nodes) = (cluster.lost[0].clone(), cluster.with_role(Role::Node));
-    let drains = Vec::from_iter(nodes.into_iter().map(|node| (node, CutRequest::Drain)));
+    let drains = Vec::from_iter(nodes.into_iter().map(|node| (node, CutRequest::Drain { is_long: false })));
     assert_eq!(cuts::ask(&mut cluster, &drains).len(), 2, "the home's leader has an outcome");
     cluster.submit_command(0, atomic([adjust("{bob}", 1), adjust(BANK, 1)]));
     cluster.heal();
@@ -129,4 +130,77 @@ fn a_copy_that_does_not_open_a_snapshot_keeps_the_same_clock_as_those_that_do() 
     cluster
         .run_until("the clock ticked", |it| [leader, altered].iter().all(|&node| clock(it, node).ms() > 0));
     assert_eq!(clock(&cluster, altered), clock(&cluster, leader));
+}
+
+/// Makes a payment in every other tick. Returns the first snapshot that four commands give, and fails if a payment does.
+fn snapshot_among_payments(
+    is_slow: impl Fn(&Cluster, ProcessId) -> bool,
+    each_way_ms: u64,
+) -> Option<SnapshotId> {
+    let mut cluster = two_ranges(3);
+    let all = [Role::Node, Role::Router].map(|role| cluster.with_role(role)).concat();
+    let slow = Vec::from_iter(all.into_iter().filter(|&it| is_slow(&cluster, it)));
+    let (mut queues, mut commands) = (Queues::around_all(&slow), 0..4);
+    cluster.lose(move |sent| slow.iter().any(|&it| sent.touches(it)));
+    for tick in 0.. {
+        if tick % 2 == 0 {
+            let legs = ["a", "z"].map(|side| adjust(&format!("{{{side}{tick}}}"), 1));
+            cluster.submit_command(0, atomic(legs));
+        }
+        cluster.run(TICK_MS);
+        queues.pass_on(&mut cluster, |_, _, _| each_way_ms - TICK_MS);
+        std::iter::from_fn(|| cluster.poll_result(0)).for_each(|paid| _ = paid.unwrap());
+        match cluster.poll_result(1).map(created) {
+            Some(made @ Some(_)) => return made,
+            None if tick != 100 => {}
+            _ => commands.next().map(|_| cluster.submit_command(1, create()))?,
+        }
+    }
+    None
+}
+
+#[test]
+fn a_snapshot_is_made_among_payments_between_distant_sites() {
+    for each_way_ms in [40, 80] {
+        let is_node = |cluster: &Cluster, it| cluster.with_role(Role::Node).contains(&it);
+        assert!(snapshot_among_payments(is_node, each_way_ms).is_some(), "at {each_way_ms} ms");
+    }
+}
+
+#[test]
+fn a_snapshot_is_made_among_the_payments_of_another_router_that_is_far_away() {
+    assert!(snapshot_among_payments(|cluster, it| it == cluster.with_role(Role::Router)[0], 100).is_some());
+}
+
+#[test]
+fn one_late_reply_or_one_slow_drain_earns_no_long_pause_of_commits() {
+    let is_reply = |sent: &Sent| matches!(sent.message, Message::Client(ClientMessage::CutReply(..)));
+    assert_drains_are_short(22..24, is_reply);
+    (24..=40).step_by(4).for_each(|end| assert_drains_are_short(20..end, |sent| carries(sent, is_forget)));
+}
+
+/// Such messages are lost in these ticks, and a snapshot begins in the 22nd.
+fn assert_drains_are_short(ticks: std::ops::Range<u32>, is_lost: fn(&Sent) -> bool) {
+    let mut cluster = two_ranges(3);
+    for tick in 0..400 {
+        let is_faulty = ticks.contains(&tick);
+        cluster.lose(move |sent| {
+            let long = CutRequest::Drain { is_long: true };
+            assert!(
+                !matches!(&sent.message, Message::Client(ClientMessage::CutRequest(_, it)) if *it == long)
+            );
+            is_faulty && is_lost(sent)
+        });
+        if tick < 22 {
+            cluster.submit_command(0, pay(&tick.to_string(), 1));
+        } else if tick == 22 {
+            cluster.submit_command(1, create());
+        }
+        cluster.run(TICK_MS);
+        while cluster.poll_result(0).is_some() {}
+        if let Some(result) = cluster.poll_result(1) {
+            return assert!(created(result).is_some());
+        }
+    }
+    panic!("the snapshot got no answer");
 }
