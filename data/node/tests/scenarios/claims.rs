@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
-use crate::cluster::{Cluster, Sent};
+use crate::cluster::{Cluster, FIRST, Sent};
 
 /// Every start is long past.
 fn steady(nodes: usize, ranges: usize) -> Cluster {
@@ -116,4 +116,19 @@ fn stalls_that_are_long_over_do_not_stretch_a_failover() {
     cluster.run(7_000);
     cluster.lose(move |it| it.touches(cut_off) && [it.from.id, it.to].iter().all(|id| voters.contains(id)));
     assert_serves_within(&mut cluster, 2_000);
+}
+
+/// The end that goes on alone is the one that leaves, so the other never gets its word, nor leave to do without it.
+#[test]
+fn a_voter_that_is_cut_from_one_that_leaves_applies_the_moves_last_step() {
+    for (leaving, cut) in (0..3).flat_map(|at| [(at, (at + 1) % 3), (at, (at + 2) % 3)]) {
+        let mut cluster = steady(4, 1);
+        let ends @ [leaving, cut] = [leaving, cut].map(|at| cluster.voters()[at]);
+        cluster.lose(move |sent| ends.iter().all(|&end| sent.touches(end)));
+        assert_serves_within(&mut cluster, 2_000);
+        cluster.move_off(leaving);
+        cluster.run(2_000);
+        assert!(!cluster.copy(cut, FIRST).unwrap().shape.has_voter(leaving), "{}", cluster.describe());
+        assert_serves_within(&mut cluster, 200);
+    }
 }

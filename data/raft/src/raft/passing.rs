@@ -100,7 +100,7 @@ impl<C: Change> Raft<C> {
                 self.pass(accounted.max(self.state.commit.index), env);
             }
             let mut through = committed.min(self.state.accounts.passed.at.index);
-            if through < committed && !(is_sure && passable == wanted) {
+            if through < committed && (!(is_sure && passable == wanted) || self.is_cut_off_in_a_move(env)) {
                 through = through.max(self.witnessed_through(committed, env));
                 // It will take these entries for passed as soon as it is sure.
                 if through > self.state.commit.index {
@@ -116,6 +116,15 @@ impl<C: Change> Raft<C> {
             }
         };
         self.ask(wanted, env, out);
+    }
+
+    /// Whether a voter that has gone on without this copy is silent while the members change. It may be the one that
+    /// leaves, and then it will never give its word.
+    #[inline]
+    fn is_cut_off_in_a_move(&self, env: &dyn Environment) -> bool {
+        let State { accounts, members, .. } = &self.state;
+        members.current().any(|shape| shape.joint.is_some())
+            && accounts.voters().any(|it| !env.hears(it.seat.node) && !self.does_without(it, env))
     }
 
     /// Compares what the other copies have said with a log that may have grown since.
