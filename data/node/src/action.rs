@@ -52,6 +52,8 @@ pub enum Action {
     LogChecked,
     /// Record that a leader has found its data wrong.
     LogAccused,
+    /// Record that it has a doubt which its range has yet to log, or no longer has.
+    LogDoubt,
     /// A step of this duty cost less than it was charged.
     Refund(Duty, u64),
     Halt(DiskError),

@@ -293,6 +293,15 @@ impl Node {
                 });
                 return Ok(());
             }
+            Record::Doubt { range, copy, since } => {
+                self.executor.call(range, |replica, turn| {
+                    if replica.state.raft.me().copy == copy {
+                        replica.recall_doubt(since);
+                        turn.out.need(Duty::Save);
+                    }
+                });
+                return Ok(());
+            }
             Record::Checked { range, copy } => (range, copy, None),
             Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
                 (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))
@@ -332,13 +341,14 @@ fn restore(
     saved: SavedCopy<'_>,
     (damage, hit): (&[(Space, Span)], &mut Vec<RangeId>),
 ) -> Result<Option<RangeId>, OpenError> {
-    let accused_at = if let SavedCopy::Live(.., index) = saved { index } else { 0 };
+    let (accused_at, doubt) =
+        if let SavedCopy::Live(.., index, doubt) = saved { (index, doubt) } else { (0, None) };
     let (mut live, sources, pages) = match saved {
         SavedCopy::Gone(tombstone) => {
             executor.replicas.gone.insert(tombstone.shape.range, tombstone);
             return Ok(None);
         }
-        SavedCopy::Live(live, sources, pages, _) => (live, sources, pages),
+        SavedCopy::Live(live, sources, pages, ..) => (live, sources, pages),
         SavedCopy::Format6(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format5(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
         SavedCopy::Format4(live, sources, pages) => (live.upgraded(|_, entries| entries), sources, pages),
@@ -362,6 +372,7 @@ fn restore(
     let range = replica.state.range();
     executor.services.pages.note_used(&pages);
     (replica.state.summary.sessions.pages, replica.state.accused_at) = (pages, accused_at);
+    replica.recall_doubt(doubt);
     executor.insert(replica, false);
     Ok((!is_intact).then_some(range))
 }

@@ -297,7 +297,7 @@ fn copies<'a>(executor: &'a Executor, close: &Close) -> Vec<&'a State> {
 
 /// Its stamps may have gone back, and its log does not show that yet.
 fn has_unlogged_doubt(executor: &Executor, copy: &State) -> bool {
-    executor.replicas.get(copy.range()).is_some_and(|it| it.has_unlogged_doubt())
+    executor.replicas.get(copy.range()).is_some_and(|it| it.unlogged_doubt().is_some())
 }
 
 fn standing(copy: &State) -> Standing {

@@ -22,4 +22,4 @@
 
 **Cost.** One small record in each node's log for each beat. Two disks of one range that are replaced in turn, while no feeder runs, make a gap although no write was lost.
 
-**Left.** It goes by the range's present voters. So it misses a range that also moves off such a node before any feeder runs.
+**And then.** It goes by the range's present voters, so it missed a range that also moved off such a node before any feeder ran. [A logged doubt](restart-forgets-doubt.md) now covers that.

@@ -179,13 +179,14 @@ impl Services {
 
 #[cold]
 fn carry_out_actions(
-    Replica { state, books, .. }: &mut Replica,
+    replica: &mut Replica,
     env: &mut Env,
     services: &mut Services,
     actions: &mut Actions,
     own_notes: &mut VecDeque<Note>,
     fault: &mut Option<DiskError>,
 ) {
+    let (since, Replica { state, books, .. }) = (replica.unlogged_doubt(), replica);
     let (range, me, term, now) = (state.range(), state.raft.me(), state.raft.term(), env.now());
     let is_synced = books.logged_at <= services.wal.synced;
     let mut send = |services: &mut Services, to: Seat, term, body, after_sync: bool| {
@@ -258,6 +259,7 @@ fn carry_out_actions(
             Action::LogAccused => {
                 _ = services.wal.append(&Record::Accused { range, copy: me.copy, index: state.accused_at })
             }
+            Action::LogDoubt => _ = services.wal.append(&Record::Doubt { range, copy: me.copy, since }),
             Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
             Action::Halt(error) => _ = fault.get_or_insert(error),
         }

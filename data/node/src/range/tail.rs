@@ -80,6 +80,16 @@ fn first_row(written: &Written) -> Option<String> {
     Some(kv::describe_row(row.space, &row.key))
 }
 
+/// Such a copy has confirmed nothing, and may have committed on a lying leader's word.
+fn is_learner(copy: &State) -> bool {
+    copy.shape().learner == Some(copy.raft.me())
+}
+
+fn save_doubt(out: &mut Actions) {
+    out.push(crate::action::Action::LogDoubt);
+    out.need(Duty::Save);
+}
+
 impl Dropped {
     /// Sets aside the entry that comes before those that it has.
     fn add(&mut self, copy: &State, index: Index, entry: Entry<&[u8]>, out: &mut Actions) {
@@ -206,7 +216,8 @@ impl Tail {
                 .term_at(it.first)
                 .is_none_or(|term| history.supersedes(Position { term, index: it.first }))
         });
-        if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
+        let is_overruled = copy.owns_keys() && history.supersedes(copy.raft.commit());
+        if is_overruled && !(is_learner(copy) && self.is_doubted(history)) {
             // The log may still have all that is dropped, and that may be mere upkeep.
             let has_writes = self.dropped.as_ref().is_none_or(|it| it.writes > 0);
             if has_writes || history.supersedes(copy.raft.log().base()) {
@@ -228,6 +239,7 @@ impl Tail {
             Some(teller) if self.overruled_by.get_or_insert((teller, commit)).0 == teller => {
                 Self::report_fork(copy, out)
             }
+            _ if is_learner(copy) => Self::report_fork(copy, out),
             _ => self.report(copy, "had committed", out),
         }
     }
@@ -293,13 +305,17 @@ impl Tail {
     }
 
     /// The copy has recovered without some voter.
-    pub fn doubt(&mut self, copy: &State) {
+    pub fn doubt(&mut self, copy: &State, out: &mut Actions) {
         self.doubts_since.get_or_insert(copy.raft.commit().term);
+        save_doubt(out);
     }
 
     pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
         if let Some((leader, since)) = copy.leader(env).zip(self.doubts_since) {
-            self.doubts_since.take_if(|_| copy.summary.history.doubts(&(since..copy.raft.term())));
+            if copy.summary.history.doubts(&(since..copy.raft.term())) {
+                self.doubts_since = None;
+                save_doubt(out);
+            }
             out.send(leader, Body::Doubt(since));
         }
         if self.doubts_since.is_some() {

@@ -134,8 +134,12 @@ impl Replica {
         }
     }
 
-    pub fn has_unlogged_doubt(&self) -> bool {
-        self.tail.doubts_since.is_some()
+    pub fn unlogged_doubt(&self) -> Option<Term> {
+        self.tail.doubts_since
+    }
+
+    pub fn recall_doubt(&mut self, since: Option<Term>) {
+        self.tail.doubts_since = since;
     }
 
     pub fn is_dismissed(&self) -> bool {

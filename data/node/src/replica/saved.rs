@@ -39,6 +39,7 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
         Vec::from_iter((!replica.state.is_checked()).then_some(raft.me().copy)),
         summary.sessions.pages.clone(),
         replica.state.accused_at,
+        replica.unlogged_doubt(),
     )
 }
 

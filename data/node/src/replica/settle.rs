@@ -67,20 +67,21 @@ impl Replica {
 
     #[cold]
     fn follow_outputs(&mut self, turn: &mut Turn) {
-        let (mut has_progressed, mut origin) = (false, None);
+        let (mut has_progressed, mut has_doubt, mut origin) = (false, false, None);
         for output in &turn.out.raft {
             match *output {
                 Output::FetchImage(source) => origin = Some(source),
-                Output::RecoveredAlone => {
-                    self.tail.doubt(&self.state);
-                    pass_forgotten_terms(&mut self.state.raft, turn.env);
-                    turn.out.duties.insert(Duty::TickLater);
-                }
+                Output::RecoveredAlone => has_doubt = true,
                 Output::Progress => has_progressed = true,
                 Output::AtOdds(other) => turn.out.list.push(forks::at_odds(&self.state, other, turn.env)),
                 Output::DroppedPassed => turn.out.list.push(forks::dropped(&self.state)),
                 _ => {}
             }
+        }
+        if has_doubt {
+            self.tail.doubt(&self.state, turn.out);
+            pass_forgotten_terms(&mut self.state.raft, turn.env);
+            turn.out.need(Duty::TickLater);
         }
         for output in Vec::from_iter(turn.out.raft.extract_if(.., |it| matches!(it, Output::Parted(_)))) {
             let Output::Parted(slice) = output else { continue };

@@ -201,7 +201,10 @@ impl MissedLogs {
             // Each copy ends its rows at other entries, so an asker that changes sources would get half a row twice.
             Ok(found.map(|(slice, hash)| {
                 let view = slice.view();
-                let link = view.links(hash).take_while(|link| link.at.index <= index).last();
+                // The hash over an altered entry would be that of no copy's log.
+                let entries = (view.after.index + 1..=index).zip(view.entries());
+                let skipped = entries.take_while(|(index, (entry, _))| entry.is_intact(*index)).count();
+                let link = view.links(hash).nth(skipped);
                 link.map_or_else(
                     || (slice.clone(), hash),
                     |link| (view.following(link.at).to_slice(), link.hash),

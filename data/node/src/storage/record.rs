@@ -96,6 +96,12 @@ pub enum Record<E = Vec<Entry>> {
         copy: CopyId,
         index: Index,
     },
+    /// The copy has gone on at operators' word with an entry of this term committed. `None` once its range has logged that.
+    Doubt {
+        range: RangeId,
+        copy: CopyId,
+        since: Option<Term>,
+    },
 }
 
 /// What is known about the age of this disk.
@@ -137,8 +143,8 @@ pub enum SavedCopy<'a> {
     Format6(LiveCopy<Format6Summary>, Vec<CopyId>, Vec<Page>),
     /// The list is empty unless the copy is unchecked. 0.3.0 named the copies that its data came from.
     /// Its pages of replies are named in the same row, so that no damage can take them and leave the copy.
-    /// The index is that of its latest [accusation](Record::Accused).
-    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>, Index),
+    /// The index is that of its latest [accusation](Record::Accused), and the term that of its [doubt](Record::Doubt).
+    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>, Index, Option<Term>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -45,7 +45,7 @@ fn a_leader_that_dies_before_its_own_sync_catches_up_without_an_image() {
 }
 
 /// Only a copy that asks for one brings about another.
-fn take_checkpoint(cluster: &mut Cluster, node: ProcessId) {
+pub fn take_checkpoint(cluster: &mut Cluster, node: ProcessId) {
     cluster.slow_checkpoints.insert(node);
     cluster.disk(node).set_checkpoint_bytes(0);
     cluster.run(40);

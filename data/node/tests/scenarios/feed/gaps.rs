@@ -4,11 +4,15 @@ use countersign_types::feed::GapReason;
 use countersign_types::report::Kind;
 use countersign_types::wire::feed::{Close, FeedMessage};
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::Body;
 use countersign_types::{Message, Span};
 
 use super::*;
-use crate::cluster::DEAD_AFTER_MS;
+use crate::cluster::{DEAD_AFTER_MS, FIRST};
+use crate::proofs::take_checkpoint;
 use crate::rebuilds;
+use crate::stalls::has_note;
 
 impl Fed {
     /// Starts the feeder again, and expects it to find another archive before it has added anything.
@@ -287,6 +291,44 @@ fn two_emptied_disks_beside_a_laggard_are_a_gap_in_the_first_beat_that_they_coul
         fed.gaps.clear();
         fed.write("later");
         assert_eq!(fed.whole(), ["later=later"]);
+    }
+}
+
+#[test]
+fn so_they_are_if_the_range_moves_off_one_of_them_before_any_feeder_runs() {
+    for (restarts, is_saved) in [(false, false), (true, false), (true, true)] {
+        let mut fed = Fed::new(4, 1);
+        let [leader, other, behind] = fed.voters();
+        fed.crash(behind);
+        (0..3).for_each(|_| fed.write("lost"));
+        fed.feed_for(1_500);
+        assert_eq!(fed.records.drain(..).count(), 3);
+        for node in [leader, other] {
+            fed.empty(node);
+        }
+        [leader, other, behind].into_iter().for_each(|node| fed.start(node));
+        if restarts {
+            fed.lose(|sent| {
+                has_note(sent, |it| matches!(it, Body::Doubt(_) | Body::Raft(RaftMessage::Vote { .. })))
+            });
+        }
+        fed.sign_for_single_sources(&[leader, other]);
+        if restarts {
+            fed.run_until("they had recovered", |it| {
+                [leader, other].iter().all(|&node| it.copy(node, FIRST).is_some_and(|copy| copy.ready))
+            });
+            fed.run(1_500);
+            for node in [leader, other] {
+                is_saved.then(|| take_checkpoint(&mut fed, node));
+                fed.restart(node);
+            }
+            fed.lose(|_| false);
+        }
+        fed.settle();
+        fed.move_off(leader);
+        fed.write("k");
+        fed.catch_up();
+        assert_ne!(fed.gaps, [], "{restarts} {is_saved}");
     }
 }
 
