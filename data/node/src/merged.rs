@@ -4,7 +4,7 @@
 //! But a copy that never saw the freeze may hold writes that its range went on without. It first asks the range that
 //! has its keys now.
 
-use countersign_raft::{Environment, Index, Position, Term};
+use countersign_raft::Environment;
 use countersign_types::command::Route;
 use countersign_types::dispute::History;
 use countersign_types::order::{Seat, Step};
@@ -14,7 +14,7 @@ use countersign_types::{RangeId, Version};
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::membership::verify;
-use crate::range::inherit::REMEMBERED_MERGES;
+use crate::range::absorbed::history_of;
 use crate::range::state::State;
 
 /// Whether the lower range's copy here could still absorb this one, which would spare it an image.
@@ -54,27 +54,10 @@ pub fn ask_heir(executor: &mut Executor, range: RangeId) -> bool {
     true
 }
 
-/// A range that is not listed had no doubts, unless the list is full and may have dropped it.
-fn history_of(range: RangeId, heir: &Summary) -> History {
-    match heir.absorbed.iter().find(|(id, _)| *id == range) {
-        Some((_, history)) => history.clone(),
-        None if heir.absorbed.len() >= REMEMBERED_MERGES => forgotten_history(),
-        None => History::default(),
-    }
-}
-
-/// It doubts every term and traces none, so the copy keeps its entries and reports that they may be lost.
-fn forgotten_history() -> History {
-    let starts = vec![Position { term: Term::MAX, index: Index::MAX }; REMEMBERED_TERMS];
-    let mut history = History { starts, ..History::default() };
-    history.doubt(0..Term::MAX, REMEMBERED_TERMS);
-    history
-}
-
 pub fn tell(executor: &mut Executor, heir: RangeId, asker: Seat, range: RangeId, version: Version) {
     let Some(copy) = executor.replicas.state(heir) else { return };
     if copy.owns_keys() && copy.shape().version >= version {
-        let body = Body::Absorbed(history_of(range, &copy.summary).into());
+        let body = Body::Absorbed(history_of(range, &copy.summary.absorbed).into());
         let note = Note { range, from: copy.raft.me().copy, to: asker.copy, term: 0, body };
         executor.services.outgoing.note(asker.node, &note);
     }
@@ -111,5 +94,5 @@ pub fn make_way(executor: &mut Executor, source: countersign_types::ProcessId, s
     merged
         .collect::<Vec<_>>()
         .into_iter()
-        .for_each(|other| bury(executor, other, &history_of(other, summary)));
+        .for_each(|other| bury(executor, other, &history_of(other, &summary.absorbed)));
 }

@@ -228,7 +228,7 @@ pub struct Summary {
     pub keeping: Option<u64>,
     /// The keys that unfinished restores have closed to clients, in order.
     pub closed: Vec<Closed>,
-    /// The histories of the latest ranges with doubts that were merged into it, for their copies that are still away.
+    /// The ranges with doubts that were merged into it, for their copies that are still away. The latest have histories.
     pub absorbed: Vec<(RangeId, History)>,
     /// The hash of the log through `applied`.
     pub chain: Hash,

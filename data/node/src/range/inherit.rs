@@ -28,8 +28,6 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::trust::clock;
 
-/// The most entries of [`Summary::absorbed`].
-pub const REMEMBERED_MERGES: usize = 64;
 /// The most of [`Summary::splits`]. A copy that has been away for more takes the first one's upper half as an image too.
 const REMEMBERED_SPLITS: usize = 8;
 
@@ -130,7 +128,7 @@ pub fn merge(
         surveyed_bytes,
         written_bytes,
         disputes,
-        history: history @ History { doubted, forgot_below, starts: _ },
+        history: history @ History { forgot_below, doubted: _, starts: _ },
         closed,
         resolved,
         has_transacted,
@@ -160,10 +158,8 @@ pub fn merge(
     summary.sessions.fit(summary.shedding(), store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(*forgot_below);
     *shed = ShedWrites::unknown(summary, env.now());
-    let doubted = (!doubted.is_empty()).then(|| (upper_shape.range, history.clone()));
-    summary.absorbed.retain(|own| !absorbed.contains(own));
-    summary.absorbed.extend(absorbed.iter().cloned().chain(doubted));
-    summary.absorbed.drain(..summary.absorbed.len().saturating_sub(REMEMBERED_MERGES));
+    let rules = env.chain.ledger().lineage().as_of(warrant.header.charter).rules;
+    super::absorbed::join(&mut summary.absorbed, absorbed, (upper_shape.range, history), rules);
     summary.stamp = summary.stamp.max(*stamp);
     overruled.iter().for_each(|it| it.add_to(&mut summary.overruled));
     summary.resolved.absorb(resolved);
@@ -180,7 +176,6 @@ pub fn merge(
     let (bounds, upper_bounds) = (&summary.shape.span, &upper_shape.span);
     let (own, other) = (List::load(bounds, store)?, List::load(upper_bounds, store)?);
     // The two clocks can be days apart. A step that 0.3.0 logged must still give what it gave there.
-    let rules = env.chain.ledger().lineage().as_of(warrant.header.charter).rules;
     let [own_lead, other_lead] =
         clocks.map(|clock_ms| if rules >= RulesVersion::V3 { clock_ms - summary.clock.ms() } else { 0 });
     let joined = own.clone().set_back(own_lead).joined(&other.set_back(other_lead), rules);

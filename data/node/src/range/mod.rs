@@ -1,5 +1,6 @@
 //! A range's data: how commands read it, how they become entries, and how each copy checks and applies those.
 
+pub mod absorbed;
 pub mod ahead;
 pub mod answers;
 pub mod apply;
