@@ -38,7 +38,7 @@ The proof also replaced the numbering of holds. A leader opens a snapshot just i
 
 - **A merge, a rebuild and a dispute count as changes.** A rebuilt range would otherwise share the leaf of every range that was never written.
 - **Copies are upgraded at different entries.** The hash of an old log is zero on all of them, so they agree on the last change without any migration.
-- **An old opening entry names its id.** A follower takes one only if a second voter holds it, like other entries of earlier releases.
+- **An old opening entry names its id.** A follower takes one only if a second voter holds it, like other entries of earlier releases, or [as it recovers after the upgrade](../bugs/upgrades/upgrade-laggard-waits-at-old-snapshot.md).
 
 ## Cost
 

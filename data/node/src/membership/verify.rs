@@ -92,6 +92,8 @@ pub struct EntryCheck<'a> {
     pub is_stuck: bool,
     /// Set at an entry that this copy can take only if a second voter holds it.
     pub needs_second: bool,
+    /// As [`takes_named`](crate::range::opening::takes_named) says of the log so far.
+    pub takes_named_opening: bool,
     pub times: StatedTimes,
     pub leeway: Leeway,
     pub env: &'a Env,
@@ -137,7 +139,11 @@ impl EntryCheck<'_> {
             _ if self.is_swamped && adds_data(&entry) => Verdict::Refuse,
             Payload::Work(work) => {
                 let ends_ids = matches!(work.job, Job::Expire) && work.clock.has_outlived(0);
+                self.takes_named_opening &= work.meaning <= kv::FIRST_MEANING;
+                let is_excused =
+                    |flaw| flaw == Flaw::Old && self.takes_named_opening && matches!(work.job, Job::Open(_));
                 let seal = seals::check(shape, work, write, self.leeway.oldest_charter, self.env)
+                    .or_else(|flaw| if is_excused(flaw) { Ok(()) } else { Err(flaw) })
                     .and_then(|()| lives::check(shape, work, self.env))
                     .and_then(|()| self.times.check(work.clock.now_ms, ends_ids, self.env));
                 self.judge_seal(shape, seal)

@@ -13,11 +13,11 @@
 use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv};
 use countersign_raft::{Environment, Index};
-use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::moment::{Digest, Proof};
 use countersign_types::snapshot::{MAX_OPEN, SnapshotId};
-use countersign_types::wire::replica::{Cursor, Job, Summary};
+use countersign_types::wire::replica::{Cursor, Job, Meaning, Summary};
+use countersign_types::{Millis, RulesVersion};
 
 use super::ahead::{Ahead, Newest};
 use super::payload::{Payload, Work};
@@ -173,4 +173,18 @@ impl Opener {
         self.seen = env.local.cuts.last_event();
         Ok(Ok(()))
     }
+}
+
+/// Whether the copy takes from one holder an opening that names its snapshot, as those before format 6 do. It must be
+/// recovering, and so have confirmed nothing, and its log must have nothing of this release, which begins with any write
+/// that today's routers send.
+#[inline]
+pub fn takes_named(copy: &State, env: &Env) -> bool {
+    let is_old =
+        |payload: Option<Payload>| !matches!(payload, Some(Payload::Work(it)) if it.meaning > Meaning::FIRST);
+    !copy.raft.has_recovered()
+        && copy.is_whole()
+        && copy.summary.meaning == Meaning::FIRST
+        && env.chain.ledger().lineage().first().rules < RulesVersion::V5
+        && copy.payloads_after(copy.applied().max(copy.raft.log().base().index)).all(is_old)
 }

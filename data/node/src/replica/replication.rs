@@ -15,6 +15,7 @@ use super::settle::ask_for_review;
 use super::turn::Turn;
 use crate::limits::*;
 use crate::membership::verify::{EntryCheck, Sender};
+use crate::range::opening;
 use crate::range::state::Verified;
 use crate::trust::clock;
 use crate::work::scheduler::Duty;
@@ -235,7 +236,8 @@ impl Replica {
         take: impl FnOnce(&mut Raft<Verified>, &SliceView, &mut EntryCheck, &mut Vec<Output>),
     ) -> bool {
         let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
-        let times = clock::StatedTimes::of(&self.state);
+        let (times, takes_named_opening) =
+            (clock::StatedTimes::of(&self.state), opening::takes_named(&self.state, env));
         let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
         let last = raft.log().last();
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
@@ -253,6 +255,7 @@ impl Replica {
             needs_second: false,
             leeway,
             times,
+            takes_named_opening,
             env,
             out: &mut out.list,
             decoded: &mut out.decoded,
