@@ -39,6 +39,12 @@ impl Beginning {
     pub fn at(range: RangeId, Position { term, index }: Position) -> Self {
         Self { log: u64::from(!range.0) << 32 | u64::from(term as u32), index }
     }
+
+    /// Whether a copy of the range that has the row today has applied this entry.
+    pub fn is_applied(self, range: RangeId, applied: Index) -> bool {
+        let named = (self.log >> 32) as u32;
+        applied >= self.index || (named != 0 && named != !range.0)
+    }
 }
 
 /// Operators' decision on what disputed rows hold.
@@ -160,6 +166,8 @@ pub enum Inquiry {
     Kept { series: Series, from: u64 },
     /// The ranges that it leads log the settlement, if it concerns them. Repeat it until the disputes are gone.
     Settle(Endorsed<Settlement>),
+    /// Which of these disputes its copies have seen end. It is silent on those of which it cannot be sure.
+    Ended(Vec<Dispute>),
 }
 
 /// What one node knows of a dispute.
@@ -178,6 +186,7 @@ pub enum Disclosure {
     Kept { kept: Vec<Kept>, next: Option<u64> },
     Taken,
     Refused(String),
+    Ended(Vec<Dispute>),
 }
 
 #[cfg(test)]

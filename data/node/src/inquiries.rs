@@ -6,14 +6,15 @@ use std::collections::BTreeMap;
 
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::Queue;
-use countersign_types::dispute::{Disclosure, Inquiry, Settlement, Shown, WITHDRAWN};
+use countersign_types::dispute::{Disclosure, Dispute, Inquiry, MAX_DISPUTES, Settlement, Shown, WITHDRAWN};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Peer, RangeId};
+use countersign_types::{Peer, RangeId, order};
 
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::disputed;
+use crate::range::state::State;
 use crate::replica::turn::Done;
 use crate::storage::kept::Keep;
 use crate::storage::walk;
@@ -29,6 +30,11 @@ pub fn handle(executor: &mut Executor, from: Peer, id: u64, inquiry: Inquiry) {
                 id,
                 taken.map_or_else(|why| Disclosure::Refused(why.into()), |()| Disclosure::Taken),
             );
+        }
+        Inquiry::Ended(mut disputes) => {
+            disputes.truncate(MAX_DISPUTES);
+            retain_ended(executor, &mut disputes);
+            return disclose(executor, from, id, Disclosure::Ended(disputes));
         }
         _ if !executor.env.has_room_to_read(Queue::Walk) => {
             return disclose(executor, from, id, Disclosure::Refused("it is too busy; ask again".into()));
@@ -68,6 +74,26 @@ fn versions(executor: &Executor, from: &Cursor) -> Task<Disclosure> {
         }
         Ok(Disclosure::Versions { versions, next: None })
     })
+}
+
+/// A copy that lacks a dispute may only be behind. So it must have reached the version that a fresh map gives a range
+/// whose keys are not changing. A dispute that began in another range's log then began before that version.
+fn retain_ended(Executor { env, replicas, .. }: &Executor, disputes: &mut Vec<Dispute>) {
+    let map = env.chain.map();
+    let is_current = |copy: &&State| {
+        env.chain.is_fresh(env.clock)
+            && copy.is_whole()
+            && map.version(copy.range()).is_some_and(|version| version <= copy.shape().version)
+            && map.order(copy.range()).is_none_or(|it| matches!(it.task, order::Task::Move { .. }))
+    };
+    let copies = Vec::from_iter(replicas.all().map(|replica| &replica.state).filter(is_current));
+    disputes.retain(|dispute| {
+        copies.iter().any(|copy| {
+            disputed::is_within(&copy.shape().span, &dispute.row)
+                && dispute.since.is_applied(copy.range(), copy.applied())
+                && !copy.summary.disputes.contains(dispute)
+        })
+    });
 }
 
 fn settle(executor: &mut Executor, settlement: &Endorsed<Settlement>) -> Result<(), &'static str> {

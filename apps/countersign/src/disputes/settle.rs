@@ -12,10 +12,10 @@ use anyhow::{Context, Result, ensure};
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::Space;
 use countersign_types::dispute::{
-    Dispute, Inquiry, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement, WITHDRAWN,
+    Disclosure, Dispute, Inquiry, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement, WITHDRAWN,
 };
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::{Bytes, Charter, ProcessId, RangeId, codec};
+use countersign_types::{Bytes, Charter, ProcessId, RangeId, Role, codec};
 use serde_json::json;
 
 use super::nodes::Nodes;
@@ -164,12 +164,22 @@ pub fn submit(
         refusal = answers.into_values().find_map(Result::err);
         std::thread::sleep(SEND_EVERY);
     };
+    let was_open = !had_it.is_empty();
+    let is_unsure = |it: &&Dispute| !has_ended(had_it.get(it).into_iter().flatten(), &unheard);
+    let unsure = Vec::from_iter(rulings().filter(is_unsure).cloned());
+    let asked =
+        nodes.charter().with_role(Role::Node).filter(|node| !unsure.is_empty() && !unheard.contains(node));
+    for (node, answer) in nodes.ask(asked.map(|node| (node, Inquiry::Ended(unsure.clone()))).collect()) {
+        let Ok(Disclosure::Ended(ended)) = answer else { continue };
+        rulings()
+            .filter(|it| ended.contains(it))
+            .for_each(|it| _ = had_it.entry(it).or_default().insert(node));
+    }
     ensure!(
         rulings().all(|dispute| has_ended(had_it.get(dispute).into_iter().flatten(), &unheard)),
         "no node that answers has these disputes open, but {} did not answer; submit it again when they do",
         Vec::from_iter(unheard.iter().map(|&node| panel.charter().name(node))).join(" ")
     );
-    let was_open = !had_it.is_empty();
     confirmed
         .context("no node that was asked has these disputes open now, but they may not be today's nodes")?;
     if !was_open {
@@ -196,7 +206,7 @@ fn silence_is_not_the_end_of_a_dispute() {
 mod tests {
     use countersign_types::dispute::Beginning;
     use countersign_types::wire::replica::Cursor;
-    use countersign_types::{Limits, Member, PublicKey, Role};
+    use countersign_types::{Limits, Member, PublicKey};
 
     use super::*;
 

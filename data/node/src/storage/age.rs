@@ -102,8 +102,7 @@ impl DiskAge {
 
 /// Whether this node signed the mark. If not, the approver that showed it is reported.
 pub fn check_mark(approver: ProcessId, mark: &Signed<DiskMark>, env: &mut Env) -> bool {
-    let is_genuine =
-        mark.signer == env.me && mark.was_ever_authentic(&env.chain.identity().cluster, env.chain.charter());
+    let is_genuine = mark.signer == env.me && env.chain.ledger().lineage().was_signed(mark);
     if !is_genuine {
         let detail = "it showed a disk mark that the node never signed".into();
         env.chain.report(env.clock, Report::observed(Kind::Malformed, approver, None, detail));

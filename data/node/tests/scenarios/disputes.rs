@@ -1,17 +1,18 @@
 //! Rows on which copies differ with nothing to show which is right, and what copies give up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_router::Failure;
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{Space, Store};
-use countersign_types::dispute::{Dispute, Inquiry, Settlement};
+use countersign_types::dispute::{Beginning, Disclosure, Dispute, Inquiry, Settlement};
 use countersign_types::report::Kind;
+use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Bytes, Message, ProcessId, Role};
 
-use crate::cluster::{Cluster, DEAD_AFTER_MS, DELETE_AFTER_MS, FIRST, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, DELETE_AFTER_MS, FIRST, Sent, bytes, found};
 use crate::proofs::deliver_from_start;
 
 fn disputes(cluster: &Cluster, node: ProcessId) -> Vec<Dispute> {
@@ -472,5 +473,40 @@ fn a_settlement_that_its_range_could_not_take_does_not_outlive_its_withdrawal() 
         cluster.heal();
         cluster.write("a");
         assert_refused(&mut cluster, "k");
+    }
+}
+
+#[test]
+fn a_node_says_that_a_dispute_has_ended_only_if_its_copy_has_seen_that() {
+    let mut cluster = Cluster::new(4, 1);
+    let [one, other, behind] = cluster.voters();
+    let is_answer = |sent: &Sent| matches!(sent.message, Message::Client(ClientMessage::Disclosure { .. }));
+    cluster.lose(is_answer);
+    let sure = |cluster: &mut Cluster, dispute: &Dispute| {
+        cluster.lost.clear();
+        cluster.inquire(&Inquiry::Ended(vec![dispute.clone()]));
+        cluster.run(100);
+        let says_so = |sent: &&Sent| {
+            matches!(&sent.message, Message::Client(ClientMessage::Disclosure { disclosure, .. })
+                if matches!(&**disclosure, Disclosure::Ended(it) if !it.is_empty()))
+        };
+        BTreeSet::from_iter(cluster.lost.iter().filter(says_so).map(|sent| sent.from.id))
+    };
+    let first = dispute(&mut cluster, Space::Data, b"k");
+    assert_eq!(sure(&mut cluster, &first), [].into());
+    cluster.lose(move |sent| {
+        is_answer(sent) || (sent.to == behind && matches!(sent.message, Message::Replica(_)))
+    });
+    cluster.write("a");
+    let settlement = ruling(&cluster, &first, None);
+    settle(&mut cluster, settlement);
+    assert_eq!(sure(&mut cluster, &first), [one, other].into());
+    // The third copy has missed the beginning of each of these.
+    let applied = cluster.copy(one, FIRST).unwrap().applied;
+    let child = cluster.split("c");
+    cluster.run(3_000);
+    for range in [FIRST, child] {
+        let missed = Dispute { since: Beginning::at(range, applied), ..first.clone() };
+        assert_eq!(sure(&mut cluster, &missed), [one, other].into());
     }
 }

@@ -206,3 +206,16 @@ fn known_issue_a_range_that_lacks_two_copies_makes_them_together() {
     cluster.run_until("both had joined", |it| it.map().voters(FIRST).len() == 5);
     assert_eq!(begun, 5, "one waits for the other");
 }
+
+#[test]
+#[should_panic(expected = "the voter got its image")]
+fn known_issue_a_voter_gets_its_image_though_its_link_to_another_is_cut() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, follower, behind] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("a");
+    cluster.lose(move |sent| sent.touches(behind) && sent.touches(follower));
+    let index = cluster.copy(follower, FIRST).unwrap().applied.index;
+    cluster.run_until("the voter got its image", |it| it.copy(behind, FIRST).unwrap().applied.index >= index);
+}
