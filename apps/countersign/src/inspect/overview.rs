@@ -60,6 +60,8 @@ pub struct ApproverView {
     pub under_replicated: u64,
     /// Its reasons why work is blocked or held that no other approver gives.
     pub alone_says: Vec<String>,
+    /// The other approvers that it does not hear.
+    pub misses: Vec<String>,
 }
 
 impl Overview {
@@ -139,6 +141,7 @@ impl Overview {
             let mut alone_says =
                 Needed(1).common([first_lines(&status.blocked), first_lines(&status.merges_held)]);
             alone_says.retain(|it| !blocked.contains(it) && !merges_held.contains(it));
+            let is_missed = |name: &String| !status.others.iter().any(|it| it.name == *name && it.live);
             ApproverView {
                 name: charter.name(id).to_owned(),
                 fresh,
@@ -147,6 +150,11 @@ impl Overview {
                 fetches_log,
                 under_replicated,
                 alone_says,
+                misses: charter
+                    .with_role(Role::Approver)
+                    .map(|it| charter.name(it).to_owned())
+                    .filter(is_missed)
+                    .collect(),
             }
         };
         let approvers = accounts.iter().map(view).collect();

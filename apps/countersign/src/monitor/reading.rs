@@ -342,6 +342,7 @@ mod tests {
         let (nodes, others) = (vec![node], vec![router("router1"), router("router2")]);
         let rules = RulesVersion::NEWEST.0;
         let approver = ApproverView {
+            misses: Vec::new(),
             name: "a".into(),
             fresh: true,
             log_height: 0,

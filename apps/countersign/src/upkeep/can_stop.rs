@@ -118,18 +118,24 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         reasons.push(format!("{} ranges would lack a majority, such as {named}", failing.len()));
     }
     reasons.extend(unfetched_log(map, overview, stopping));
+    reasons.extend(stranded_routers(map, overview, stopping));
+    let approvers = || overview.approvers.iter().filter(|it| it.fresh && staying(&it.name).is_some());
+    let has_quorum = |name: &String| {
+        approvers().find(|it| it.name == *name).is_some_and(|own| {
+            approvers().filter(|it| !own.misses.contains(&it.name) && !it.misses.contains(name)).count()
+                >= QUORUM
+        })
+    };
     let needs = [
-        (Role::Approver, QUORUM, "fewer than three approvers would be left"),
+        (Role::Approver, QUORUM, "fewer than three approvers would be left that hear each other"),
         (Role::Coordinator, 1, "no coordinator would be left"),
         (Role::Router, 1, "no router would be left that reaches the nodes and takes clients"),
     ];
     let stops_a_router = stopping.iter().any(|&id| charter.role(id) == Some(Role::Router));
     for (role, needed, reason) in needs {
-        let answered =
-            |name: &str| overview.approvers.iter().any(|approver| approver.name == name && approver.fresh);
         let left = overview.others.iter().filter(|process| {
             let is_heard = process.age_ms.is_some_and(|ms| Duration::from_millis(ms) < listened);
-            let works = process.live && is_heard && (role != Role::Approver || answered(&process.name));
+            let works = process.live && is_heard && (role != Role::Approver || has_quorum(&process.name));
             let stands_in = || {
                 let serves =
                     process.serving.as_ref().is_some_and(|it| takes_clients(it, overview.taken_at_ms));
@@ -165,10 +171,32 @@ fn takes_clients(port: &Serving, now_ms: Millis) -> bool {
         && port.clients < port.max_clients
 }
 
-/// Whether it reaches most voters of each, as far as it has told the approvers.
-fn reaches_every_range(map: &Map, overview: &Overview, router: &String) -> bool {
-    let cut_off = overview.nodes.iter().filter(|node| node.unreachable_from.contains(router));
-    let cut_off = BTreeSet::from_iter(cut_off.filter_map(|node| map.charter().by_name(&node.name)));
+/// As far as the router has told the approvers.
+fn missed_nodes(map: &Map, overview: &Overview, router: &str) -> BTreeSet<ProcessId> {
+    let cut_off = overview.nodes.iter().filter(|node| node.unreachable_from.iter().any(|it| it == router));
+    cut_off.filter_map(|node| map.charter().by_name(&node.name)).collect()
+}
+
+/// One reason for each router that stays, and would lose the last voter that it reaches in some range.
+fn stranded_routers(map: &Map, overview: &Overview, stopping: &[ProcessId]) -> Vec<String> {
+    let routers = map.charter().with_role(Role::Router).filter(|id| !stopping.contains(id));
+    let reason = |router| {
+        let (name, missed) =
+            (map.charter().name(router), missed_nodes(map, overview, map.charter().name(router)));
+        let is_lost = |&range: &RangeId| {
+            let voters = map.voters(range);
+            let mut reached = voters.iter().filter(|seat| !missed.contains(&seat.node)).peekable();
+            reached.peek().is_some() && reached.all(|seat| stopping.contains(&seat.node))
+        };
+        let range = (!missed.is_empty()).then(|| map.ranges().find(is_lost))??;
+        Some(format!("{name} would reach no voter of range {range}"))
+    };
+    routers.filter_map(reason).collect()
+}
+
+/// Whether it reaches most voters of each.
+fn reaches_every_range(map: &Map, overview: &Overview, router: &str) -> bool {
+    let cut_off = missed_nodes(map, overview, router);
     let is_reached = |range| {
         let voters = map.voters(range);
         2 * voters.iter().filter(|seat| !cut_off.contains(&seat.node)).count() > voters.len()
@@ -256,4 +284,60 @@ fn an_approver_stands_in_for_another_only_with_the_earlier_log() {
     };
     // In the last two, the rest has been archived.
     assert_eq!([waits(0, 90, true), waits(90, 90, true), waits(0, 90, false)], [true, false, false]);
+}
+
+#[test]
+fn approvers_that_miss_each_other_make_no_quorum() {
+    use countersign_types::status::{ProcessStatus, Status};
+
+    use crate::inspect::ApproverView;
+
+    let map = &countersign_testbed::Testbed::new(3, 3, 1).map;
+    let ids = Vec::from_iter(map.charter().with_role(Role::Approver));
+    let name = |at: usize| map.charter().name(ids[at]).to_owned();
+    let view = |at| {
+        let misses = Vec::from_iter((at == 0).then(|| name(1)));
+        ApproverView { name: name(at), fresh: true, misses, ..ApproverView::default() }
+    };
+    let process = |at| ProcessStatus {
+        name: name(at),
+        role: Role::Approver,
+        live: true,
+        age_ms: Some(0),
+        log_height: 0,
+        version: None,
+        serving: None,
+    };
+    let merged = Status { others: (0..4).map(process).collect(), ..Status::default() };
+    let overview = Overview { merged, taken_at_ms: 0, approvers: (0..4).map(view).collect() };
+    let is_refused = |at: usize| {
+        objections(map, &overview, Duration::from_secs(1), &[ids[at]])
+            .iter()
+            .any(|it| it.contains("three approvers"))
+    };
+    assert_eq!([0, 1, 2, 3].map(is_refused), [false, false, true, true]);
+}
+
+#[test]
+fn no_router_is_left_without_a_voter_that_it_reaches() {
+    use countersign_testbed::{Testbed, genesis, member};
+    use countersign_types::status::Status;
+
+    let mut genesis = genesis(3, 3, 1);
+    genesis.charter.members.push(member("r0".into(), Role::Router, String::new()));
+    let (map, charter) = (&Testbed::from_genesis(&genesis).map, &genesis.charter);
+    let nodes = Vec::from_iter(charter.with_role(Role::Node));
+    let is_refused = |missed: usize| {
+        let node = |(at, &id)| NodeStatus {
+            name: charter.name(id).into(),
+            unreachable_from: Vec::from_iter((at < missed).then(|| "r0".into())),
+            ..NodeStatus::default()
+        };
+        let merged = Status { nodes: nodes.iter().enumerate().map(node).collect(), ..Status::default() };
+        let overview = Overview { merged, taken_at_ms: 0, approvers: Vec::new() };
+        objections(map, &overview, Duration::ZERO, &[nodes[2]])
+            .iter()
+            .any(|it| it.contains("r0 would reach no"))
+    };
+    assert_eq!([0, 1, 2, 3].map(is_refused), [false, false, true, false]);
 }
