@@ -102,7 +102,10 @@ impl DiskAge {
 
 /// Whether this node signed the mark. If not, the approver that showed it is reported.
 pub fn check_mark(approver: ProcessId, mark: &Signed<DiskMark>, env: &mut Env) -> bool {
-    let is_genuine = mark.signer == env.me && env.chain.ledger().lineage().was_signed(mark);
+    // A charter file can be ahead of the log, and only the log remembers the keys that charters have dropped.
+    let is_genuine = mark.signer == env.me
+        && (mark.was_ever_authentic(&env.chain.identity().cluster, env.chain.charter())
+            || env.chain.ledger().lineage().was_signed(mark));
     if !is_genuine {
         let detail = "it showed a disk mark that the node never signed".into();
         env.chain.report(env.clock, Report::observed(Kind::Malformed, approver, None, detail));
