@@ -57,5 +57,5 @@ With 12 nodes, 600 ranges and 5 ms, every range had taken a write 120 to 285 ms 
 
 ## Left as it is
 
-- A range that is moving one copy when another's node dies lets the dead one go in its place. It then has two copies in one site until its next move.
+- A range that was moving one copy when another's node died let the dead one go in its place, and then had two copies in one site. [That is mended](../bugs/repair/death-during-move-fills-site.md).
 - With four sites or more, a lost rack's copies may go to any site that has none.

@@ -44,6 +44,9 @@ impl SinceHead {
     fn proves_guilt(&mut self, map: &Map, command: &Command, refusal: &Refusal) -> bool {
         use Refusal::*;
         let request = match command {
+            // Testimony against the rest of a site may have come since that head.
+            Command::DeclareDead(_) if *refusal == SiteDown => return map.height() == self.head,
+            Command::Move(_) if *refusal == SiteDown => return false,
             Command::Move(request) => request,
             Command::DeclareDead(named) if *refusal == NoEvidence => {
                 return map
@@ -53,8 +56,6 @@ impl SinceHead {
                     .silent_at
                     .is_none_or(|height| height < self.head);
             }
-            // Testimony against the rest of a site may have come since that head.
-            Command::DeclareDead(_) if *refusal == SiteDown => return map.height() == self.head,
             Command::DeclareDead(_) => return self.same_layout && *refusal != NotActive,
             Command::DeleteRange(_) | Command::CreateRange { .. } | Command::Amend(_) => return true,
         };

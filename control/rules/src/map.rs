@@ -1,6 +1,7 @@
 //! The placement map: what it is made of, and the questions that it answers.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use countersign_types::command::Route;
@@ -452,6 +453,10 @@ impl Map {
             self.balance_moves_left()?;
         }
         let (add, remove) = (request.add.first().copied(), request.remove.first().copied());
+        require(
+            !remove.zip(add).is_some_and(|(from, to)| self.leaves_lost_site(from, to)),
+            Refusal::SiteDown,
+        )?;
         let mut relies_on: SmallVec<_> = remove.filter(|&node| self.is_dead(node)).into_iter().collect();
         let second = placement.second_copy(add, remove, self.time_ms())?;
         for to in add.iter().flat_map(|&first| [Some(first), second]).flatten() {
@@ -491,7 +496,38 @@ impl Map {
         if range.healthy(&self.layout).count() < range.majority() {
             return Some(Err(Obstacle::NoMajority));
         }
-        range.order().is_none().then(|| Placement::new(self.shares(), range).due(self.time_ms()))?
+        let due =
+            range.order().is_none().then(|| Placement::new(self.shares(), range).due(self.time_ms()))??;
+        Some(due.and_then(|mut due| {
+            let Some(from) = due.remove.filter(|_| !due.destinations.is_empty()) else { return Ok(due) };
+            due.destinations.retain(|to| !self.leaves_lost_site(from, *to));
+            due.stand_ins.retain(|to| !self.leaves_lost_site(from, *to));
+            if due.destinations.is_empty() { Err(Obstacle::NoDestination(due.cause)) } else { Ok(due) }
+        }))
+    }
+
+    /// R9: whether the move takes a copy out of a site whose nodes wait for operators' leave to die.
+    fn leaves_lost_site(&self, from: ProcessId, to: ProcessId) -> bool {
+        let waits = |&node: &ProcessId| self.check_death(self.incarnation(node)) == Err(Refusal::SiteDown);
+        self.charter.rules >= RulesVersion::V6
+            && self.layout.in_site_of(from, &[to]) == 0
+            && self.charter.member(from).is_some_and(|it| it.standing == Standing::Active)
+            && self.layout.site_of(from).iter().any(waits)
+    }
+
+    /// R5: whether the range's open order may remove this voter, which has failed, in place of the one that it names.
+    pub fn may_leave_instead(&self, id: RangeId, node: ProcessId) -> bool {
+        let voters: Nodes = self.voters(id).iter().map(|seat| seat.node).collect();
+        match self.arriving(id) {
+            _ if !self.layout.has_sites() => true,
+            [to] => self.layout.has_room_in_site(to.node, &voters, Some(node)),
+            _ => !self.layout.is_needed_in_site(node, &voters),
+        }
+    }
+
+    /// How many of a range's copies the node's site should hold. Any number without sites.
+    pub fn share_of_site(&self, node: ProcessId) -> RangeInclusive<usize> {
+        self.layout.share_of_site(node)
     }
 
     /// Where this voter's copy could go at once if its fellows called it stalled. Nowhere while another has failed.

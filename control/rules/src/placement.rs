@@ -271,10 +271,16 @@ impl<'a> Placement<'a> {
         !layout.has_sites() || layout.has_room_in_site(node, &Nodes::from_iter(self.range.nodes()), remove)
     }
 
-    /// R5: a range with too many copies gives up a failed one, or one in a site that has the most.
+    /// R5: a range with too many copies gives up a failed one, or one in a site that has the most. A site's last copy is
+    /// repaired instead.
     fn can_spare(&self, node: ProcessId) -> bool {
-        let count = |node| self.shares.layout.in_site_of(node, &self.healthy);
-        !self.healthy.contains(&node) || self.healthy.iter().all(|&other| count(other) <= count(node))
+        let layout = self.shares.layout;
+        if !self.healthy.contains(&node) {
+            let voters = Nodes::from_iter(self.range.nodes());
+            return layout.rules < RulesVersion::V6 || !layout.is_needed_in_site(node, &voters);
+        }
+        let count = |node| layout.in_site_of(node, &self.healthy);
+        self.healthy.iter().all(|&other| count(other) <= count(node))
     }
 
     fn within_cap(&self, nodes: Nodes, may_pass: bool) -> Nodes {
@@ -356,7 +362,10 @@ impl<'a> Placement<'a> {
         }
         misplaced.sort_unstable();
 
-        if range.voters.len() > layout.copies {
+        let mut failed = range.nodes().filter(|node| !self.healthy.contains(node));
+        if range.voters.len() > layout.copies
+            && (self.healthy.len() == range.voters.len() || failed.any(|node| self.can_spare(node)))
+        {
             let fullness = |&node: &ProcessId| self.fullness(node);
             let worst = misplaced.iter().filter_map(|need| need.1).find(|&node| self.can_spare(node));
             let worst =

@@ -74,6 +74,17 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     lines
 }
 
+/// The members whose entries or rights differ, or for whom operators have newly vouched.
+pub fn members(was: &Charter, next: &Charter) -> Vec<ProcessId> {
+    let differs = |&id: &ProcessId| {
+        let [before, after] =
+            [was, next].map(|it| (it.member(id), it.site(id), it.may_purge(id), it.feeders.contains(&id)));
+        let vouch = next.vouched_starts.get(&id);
+        before != after || (vouch.is_some() && vouch != was.vouched_starts.get(&id))
+    };
+    (0..=u16::MAX).take(next.members.len()).map(ProcessId).filter(differs).collect()
+}
+
 /// The routers whose `DELRANGE` nodes take.
 pub fn purgers(charter: &Charter) -> String {
     let routers = charter.serving().filter(|&(id, _)| charter.may_purge(id));

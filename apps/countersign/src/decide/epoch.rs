@@ -12,7 +12,7 @@ use countersign_rules::bounds::{IDS_SKIPPED_PER_NUMBER, MAX_IDS_SKIPPED};
 use countersign_rules::{check_succession, first_id_after_epoch};
 use countersign_types::block::{Epoch, Succession};
 use countersign_types::charter::Endorsed;
-use countersign_types::{Charter, Role, RulesVersion, Standing};
+use countersign_types::{Charter, ProcessId, Role, RulesVersion, Standing};
 
 use super::amend::{admit, set_standing};
 use super::diff;
@@ -247,6 +247,7 @@ pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
     if was.rules < RulesVersion::V3 {
         kept.purgers.clear();
     }
+    (was.members.len()..next.members.len()).for_each(|new| kept.set_site(ProcessId(new as u16), None));
     kept.members.truncate(was.members.len());
     for (member, before) in
         kept.members.iter_mut().zip(&was.members).filter(|(it, _)| it.role == Role::Approver)
@@ -259,4 +260,17 @@ pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
         Ok(()) => return None,
     };
     Some(Slip::new("undo", format!("the epoch does not keep all of charter {}: {changes}", was.number)))
+}
+
+#[test]
+fn a_new_approvers_site_undoes_nothing_but_an_old_members_does() {
+    let mut was = countersign_testbed::genesis(6, 6, 1).charter;
+    countersign_testbed::give_sites(&mut was, 3);
+    let (mut next, new) = (was.successor(), ProcessId(was.members.len() as u16));
+    let old = was.with_role(Role::Approver).next().unwrap();
+    next.members.push(countersign_testbed::member("new".into(), Role::Approver, "new".into()));
+    next.set_site(new, Some("s1"));
+    assert_eq!(undone(&was, &next).map(|slip| slip.reason), None);
+    next.set_site(old, Some("elsewhere"));
+    assert!(undone(&was, &next).is_some());
 }

@@ -3,6 +3,8 @@
 //! How many of a range's copies one site may hold follows from the charter alone. Deaths do not raise it, so no failure and
 //! no coordinator can gather a range in fewer sites. Operators raise it by draining a site.
 
+use std::ops::RangeInclusive;
+
 use countersign_types::{Charter, ProcessId, Role, Standing};
 
 use super::Layout;
@@ -89,6 +91,17 @@ impl Layout {
         replaced: Option<ProcessId>,
     ) -> bool {
         self.in_site_of(node, replaced.as_slice()) > 0 || self.in_site_of(node, voters) < self.sites.most
+    }
+
+    /// How many of a range's copies the node's site should hold. Any number without sites.
+    pub fn share_of_site(&self, node: ProcessId) -> RangeInclusive<usize> {
+        let Sites { fewest, most, .. } = self.sites;
+        self.site(node).map_or(0..=self.copies, |site| fewest.min(site.takers)..=most.min(site.takers))
+    }
+
+    /// R5: whether the node's site would have less than its share of these voters without it.
+    pub fn is_needed_in_site(&self, node: ProcessId, voters: &[ProcessId]) -> bool {
+        self.has_sites() && (1..=*self.share_of_site(node).start()).contains(&self.in_site_of(node, voters))
     }
 
     /// The copies that the node's site should hold of so many ranges, and the weight of the nodes that share them. Without

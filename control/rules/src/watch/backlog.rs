@@ -45,6 +45,8 @@ pub struct Backlog {
     doubted: (Height, Vec<RangeId>),
     /// The layout that the sweep is for, and the ranges that it has yet to reach.
     layout: Option<Layout>,
+    /// A node of the site that was down then, if any was.
+    lost_site: Option<ProcessId>,
     sweep: std::ops::Range<u32>,
 }
 
@@ -61,8 +63,10 @@ impl Backlog {
 
     /// Does a bounded amount of checking. Returns whether the backlog is now complete.
     pub fn refresh(&mut self, map: &Map) -> bool {
-        if self.layout.as_ref() != Some(&map.layout) {
-            self.layout = Some(map.layout.clone());
+        let cut_off = map.silent_nodes().filter(|&life| map.check_death(life) == Err(Refusal::SiteDown));
+        let lost_site = cut_off.map(|life| life.node).next();
+        if self.layout.as_ref() != Some(&map.layout) || self.lost_site != lost_site {
+            (self.layout, self.lost_site) = (Some(map.layout.clone()), lost_site);
             self.unchecked.extend(map.degraded().chain(self.due.keys().copied()));
             self.sweep = 0..map.next_range_id().0;
         }

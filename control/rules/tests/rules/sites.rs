@@ -231,8 +231,7 @@ fn every_node_has_a_site_or_none_has_and_no_rack_is_in_two() {
 
 /// One site has only one of the five, and so has room for another.
 #[test]
-#[should_panic(expected = "may leave the lost site")]
-fn known_issue_none_of_five_copies_leaves_a_lost_site_without_operators() {
+fn none_of_five_copies_leaves_a_lost_site_without_operators() {
     let mut log = sited(6, 6, 3, 30);
     log.amend(|charter| charter.limits.copies = 5);
     settle(&mut log);
@@ -243,6 +242,11 @@ fn known_issue_none_of_five_copies_leaves_a_lost_site_without_operators() {
     for request in log.map.ranges().flat_map(|range| all_legal_moves(&log, range)) {
         let leaves = site.contains(&request.remove[0]) && !site.contains(&request.add[0]);
         assert!(!leaves, "{request:?} may leave the lost site");
+    }
+    let mut backlog = Backlog::default();
+    backlog.refresh(&log.map);
+    for (range, _) in backlog.due() {
+        assert!(log.map.check_move(&due_move(&log, range)).is_ok(), "a coordinator is owed an illegal move");
     }
 }
 
@@ -259,6 +263,23 @@ fn no_range_rests_at_four_voters_where_two_would_stand_together() {
                 assert!(!log.map.depends_on_a_site(RANGE), "it depends on one site");
             }
             assert_eq!(voters(&log, RANGE).len(), usize::from(copies));
+        }
+    }
+}
+
+#[test]
+fn a_range_that_shrinks_repairs_a_sites_only_copy_first() {
+    let mut log = sited(9, 9, 3, 30);
+    log.amend(|charter| charter.limits.copies = 5);
+    settle(&mut log);
+    log.amend(|charter| charter.limits.copies = 3);
+    log.kill(&[ProcessId(0)]);
+    while log.map.ranges().any(|range| log.map.due(range).is_some()) {
+        for range in Vec::from_iter(log.map.ranges().filter(|&range| log.map.due(range).is_some())) {
+            let request = due_move(&log, range);
+            order(&mut log, request);
+            log.finish_orders();
+            assert!(spreads(&log).iter().all(|it| it[2] >= 1), "{:?}", spreads(&log));
         }
     }
 }

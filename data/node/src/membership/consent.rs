@@ -4,7 +4,7 @@
 use countersign_raft::Environment;
 use countersign_rules::SplitReason;
 use countersign_rules::step::{self, Stage};
-use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task};
+use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task, Voters};
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::Isolation;
@@ -99,7 +99,7 @@ impl Consents {
                 out.push(Action::Probe(seat.node));
                 let is_named = copy.shape().joint.is_some() || [add, remove].contains(&Some(seat));
                 (env.has_failed(seat.node) && is_named)
-                    || is_given_up(copy, seat.node, env)
+                    || (is_given_up(copy, seat.node, env) && may_leave(order, seat, env))
                     || (Some(seat) == add && must_be_undone(copy, order, env, out))
             }
             Step::Remove { failed: false, .. } if add.is_none() => resize::can_shrink(copy),
@@ -197,17 +197,31 @@ pub fn promotion(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> O
     Some(Step::Join { leaving: lost.unwrap_or(source) })
 }
 
-/// A voter that must leave in any case, and whose consent the move cannot wait for. The dead come before the stalled, and
-/// the order's source before others.
+/// A voter that must leave in any case, and whose consent the move cannot wait for, if it may leave by this order.
 pub fn lost_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Seat> {
     order.task.cause()?;
+    lost_voters(copy, order, env, out).find(|&seat| may_leave(order, seat, env))
+}
+
+/// The dead come before the stalled, and the order's source before others.
+pub fn lost_voters(
+    copy: &State,
+    order: &Order,
+    env: &Env,
+    out: &mut Actions,
+) -> impl Iterator<Item = Seat> + use<> {
     let seats = order.task.leaving().iter().chain(&copy.shape().voters);
     let stalled = seats.clone().filter(|seat| env.chain.map().is_stalled(order.range, seat.node));
     let named = seats.filter(|seat| env.is_dead(seat.node)).chain(stalled);
-    named
-        .inspect(|seat| out.push(Action::Probe(seat.node)))
-        .find(|seat| is_given_up(copy, seat.node, env))
-        .copied()
+    let probed = named.inspect(|seat| out.push(Action::Probe(seat.node)));
+    Voters::from_iter(probed.filter(|seat| is_given_up(copy, seat.node, env)).copied()).into_iter()
+}
+
+/// Another voter may not leave in the source's place if one site would then have more than its share.
+fn may_leave(order: &Order, seat: Seat, env: &Env) -> bool {
+    order.task.leaving().contains(&seat)
+        || order.task.arriving().contains(&seat)
+        || env.chain.map().may_leave_instead(order.range, seat.node)
 }
 
 /// Whether the log calls the voter dead or stalled, and this copy sees that for itself.
@@ -239,30 +253,39 @@ pub fn is_unfit(order: &Order, env: &Env) -> bool {
         if has_bad_sector(to.node, env))
 }
 
-/// Whether a voter is lost that the move has no step left to name. Its destination must then leave, so that a repair can
+/// Whether a voter is lost that the move may not name, or has no step left to. Its destination must then leave, so that a repair can
 /// be ordered.
 pub fn must_be_undone(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> bool {
     let Some(joint) = copy.shape().joint else { return false };
-    lost_voter(copy, order, env, out).is_some_and(|seat| {
-        ![joint.leaving, joint.joining].contains(&seat)
-            && step::advance(copy.shape(), order, Step::Join { leaving: seat }).is_err()
-    })
+    let Some(seat) = lost_voter(copy, order, env, out) else {
+        return lost_voters(copy, order, env, out).next().is_some();
+    };
+    ![joint.leaving, joint.joining].contains(&seat)
+        && step::advance(copy.shape(), order, Step::Join { leaving: seat }).is_err()
 }
 
 /// Whether a death has ended the reason for a move. Repair goes before balance, and cannot be ordered while
 /// another order is open.
 pub fn is_overtaken(copy: &State, order: &Order, env: &Env) -> bool {
     let is_dead = |seat: &Seat| env.is_dead(seat.node);
-    let is_balance = matches!(order.task, Task::Move { cause: Cause::Balance, .. });
-    copy.shape().learner.iter().any(is_dead) || (is_balance && copy.shape().voters.iter().any(is_dead))
+    let ends_it = |seat: &Seat| match order.task {
+        Task::Move { cause: Cause::Balance, .. } => true,
+        Task::Move { cause: Cause::Drain | Cause::Stray, remove, .. } => {
+            !remove.iter().any(is_dead) && !may_leave(order, *seat, env)
+        }
+        _ => false,
+    };
+    copy.shape().learner.iter().any(is_dead)
+        || copy.shape().voters.iter().filter(|it| is_dead(it)).any(ends_it)
 }
 
 /// Whether an order that has not begun may be given back. A move that is due would be ordered again at once, so a
 /// voter that could have it given back at will could fill the log. That takes a reason which this copy sees itself.
 pub fn may_give_back(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> bool {
     let Some(cause) = order.task.cause() else { return true };
-    // A pair leaves only with every voter's consent.
-    if order.task.leaving().len() > 1 && lost_voter(copy, order, env, out).is_some() {
+    // A pair leaves only with every voter's consent, and a site's last copy is repaired first.
+    let blocks = |seat| order.task.leaving().len() > 1 || !may_leave(order, seat, env);
+    if order.task.arriving().is_empty() && lost_voters(copy, order, env, out).any(blocks) {
         return true;
     }
     let is_back = |&node: &ProcessId| {

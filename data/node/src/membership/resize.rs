@@ -4,7 +4,7 @@ use countersign_raft::Environment;
 use countersign_rules::step::Stage;
 use countersign_types::order::{Order, Seat, Step};
 
-use super::consent::{is_overtaken, lost_voter};
+use super::consent::{is_overtaken, lost_voters};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::range::state::State;
@@ -45,5 +45,5 @@ pub fn can_shrink(copy: &State) -> bool {
 /// of a voter that is lost.
 pub fn cannot_wait(copy: &State, order: &Order, minor: Seat, env: &Env, out: &mut Actions) -> bool {
     out.push(Action::Probe(minor.node));
-    env.has_failed(minor.node) || (can_shrink(copy) && lost_voter(copy, order, env, out).is_some())
+    env.has_failed(minor.node) || (can_shrink(copy) && lost_voters(copy, order, env, out).next().is_some())
 }

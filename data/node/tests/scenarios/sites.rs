@@ -94,3 +94,26 @@ fn a_range_outlasts_any_site_at_every_step_between_three_copies_and_five() {
         assert!(!cluster.map().depends_on_a_site(FIRST));
     }
 }
+
+/// It fails as the move adds its learner, or as that begins to vote.
+#[test]
+fn a_voter_that_dies_during_a_move_in_another_site_leaves_no_site_with_two_copies() {
+    for step in [1, 2] {
+        let (mut cluster, _) = three_sites(9, 9, 1);
+        let ([leader, source, third], nodes) = (cluster.voters(), cluster.with_role(Role::Node));
+        cluster.write("a");
+        cluster.drain(source);
+        cluster.run_until("it took the step", |it| it.copy(leader, FIRST).unwrap().shape.version >= step);
+        cluster.lose_power(third);
+        cluster.run_until("both had left", |it| {
+            let (shapes, charter) =
+                (nodes.iter().filter_map(|&node| it.copy(node, FIRST)), it.map().charter());
+            for shape in shapes.map(|copy| copy.shape) {
+                let outlasts = |site: &BTreeSet<_>| shape.is_quorum(|node| !site.contains(&node));
+                assert!(charter.sites.values().all(outlasts), "{shape:?} depends on a site");
+            }
+            !it.voters().contains(&source) && !it.voters().contains(&third)
+        });
+        cluster.assert_holds("a");
+    }
+}

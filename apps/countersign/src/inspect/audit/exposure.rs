@@ -1,10 +1,11 @@
 //! What a set of nodes could read or harm, were they an attacker's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 use countersign_rules::Map;
-use countersign_types::{Charter, ProcessId, RangeId, Role};
+use countersign_types::{Member, ProcessId, RangeId, Role};
 use serde::Serialize;
 
 use super::member_named;
@@ -23,7 +24,7 @@ pub struct Exposure {
     ranges: usize,
     /// The voting copies that the nodes hold.
     now: Reach,
-    /// What placement by weight alone, on distinct racks, would give them on average.
+    /// What placement by weight alone, on distinct racks and within sites' shares, would give them on average.
     by_chance: Reach,
     /// The most that legal moves could give them while the windows stay as they are.
     within_windows: Reach,
@@ -78,46 +79,85 @@ impl Watch {
         for range in map.ranges() {
             let voters = map.voters(range);
             now.add(1, voters.iter().filter(|seat| suspects.contains(&seat.node)).count(), voters.len());
-            let reachable: BTreeSet<_> =
-                voters.iter().map(|seat| seat.node).chain(map.window(range)).collect();
-            within_windows.add(1, reachable.intersection(&suspects).count(), copies);
+            within_windows.add(1, most_within_window(map, range, &suspects), copies);
         }
-        for (held, chance) in chances(&racks(charter, map, &suspects), copies).into_iter().enumerate() {
+        for (held, chance) in chances(&sites(map, &suspects), copies).into_iter().enumerate() {
             by_chance.add((chance * ranges as f64).round() as u64, held, copies);
         }
         Ok(Exposure { nodes: self.names, ranges, now, by_chance, within_windows, ever_held: self.ever.len() })
     }
 }
 
-/// The live weight of each rack, as [the others', the suspects']. Short of racks, each node counts as one.
-fn racks(charter: &Charter, map: &Map, suspects: &BTreeSet<ProcessId>) -> Vec<[f64; 2]> {
-    let group_by = |name: fn(&countersign_types::Member) -> &str| {
-        let mut groups = BTreeMap::<&str, [f64; 2]>::new();
-        for (id, node) in charter.serving().filter(|&(id, m)| m.role == Role::Node && !map.is_dead(id)) {
-            groups.entry(name(node)).or_default()[usize::from(suspects.contains(&id))] +=
-                f64::from(node.weight);
-        }
-        groups.into_values().collect::<Vec<_>>()
+/// A site, or without sites a rack, keeps the copies that it has, and takes no more than its share.
+fn most_within_window(map: &Map, range: RangeId, suspects: &BTreeSet<ProcessId>) -> usize {
+    let (charter, voters) = (map.charter(), Vec::from_iter(map.voters(range).iter().map(|seat| seat.node)));
+    let mut places = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in voters.iter().copied().chain(map.window(range)) {
+        places
+            .entry(charter.site(node).or(charter.member(node).map(|it| &it.rack[..])))
+            .or_default()
+            .insert(node);
+    }
+    let room = |each: usize| places.values().map(|nodes| nodes.len().min(each)).sum::<usize>();
+    let copies = usize::from(charter.limits.copies);
+    let each = (1..copies).find(|&each| room(each) >= copies).unwrap_or(copies);
+    let most = |nodes: &BTreeSet<ProcessId>| {
+        let held = voters.iter().filter(|node| nodes.contains(node)).count();
+        nodes.intersection(suspects).count().min(each.max(held))
     };
-    let racks = group_by(|node| &node.rack);
-    if racks.len() >= charter.limits.copies.into() { racks } else { group_by(|node| &node.name) }
+    places.values().map(most).sum()
+}
+
+/// How many of a range's copies a site holds, and the live weight of each of its racks, as [the others', the suspects'].
+type Site = (RangeInclusive<usize>, Vec<[f64; 2]>);
+
+/// A cluster without sites is one. Short of racks, each node counts as one.
+fn sites(map: &Map, suspects: &BTreeSet<ProcessId>) -> Vec<Site> {
+    let (charter, mut sites) = (map.charter(), BTreeMap::<_, Vec<_>>::new());
+    for (id, node) in charter.serving().filter(|&(id, m)| m.role == Role::Node && !map.is_dead(id)) {
+        sites.entry(charter.site(id)).or_default().push((id, node));
+    }
+    let site = |nodes: Vec<(ProcessId, &Member)>| {
+        let group_by = |name: fn(&Member) -> &str| {
+            let mut groups = BTreeMap::<&str, [f64; 2]>::new();
+            for (id, node) in &nodes {
+                groups.entry(name(node)).or_default()[usize::from(suspects.contains(id))] +=
+                    f64::from(node.weight);
+            }
+            groups.into_values().collect::<Vec<_>>()
+        };
+        let (share, racks) = (map.share_of_site(nodes[0].0), group_by(|node| &node.rack));
+        let racks = if racks.len() >= *share.end() { racks } else { group_by(|node| &node.name) };
+        (racks.len().min(*share.start())..=*share.end(), racks)
+    };
+    sites.into_values().map(site).collect()
 }
 
 /// For each count, the chance that so many of a range's copies fall on suspects, if every set of nodes on
-/// distinct racks is as likely as the product of its weights.
-fn chances(racks: &[[f64; 2]], copies: usize) -> Vec<f64> {
+/// distinct racks that gives each site its share is as likely as the product of its weights.
+fn chances(sites: &[Site], copies: usize) -> Vec<f64> {
     // ways[chosen][held] sums the weights of the sets of `chosen` nodes with `held` suspects among them.
-    let mut ways = vec![vec![0.0; copies + 1]; copies + 1];
-    ways[0][0] = 1.0;
-    for [others, suspects] in racks {
-        for chosen in (0..copies).rev() {
-            for held in 0..=chosen {
-                let before = ways[chosen][held];
-                ways[chosen + 1][held] += before * others;
-                ways[chosen + 1][held + 1] += before * suspects;
+    let none = vec![vec![0.0; copies + 1]; copies + 1];
+    let mut empty_set = none.clone();
+    empty_set[0][0] = 1.0;
+    let join = |ways: &[Vec<f64>], more: &[(usize, usize, f64)]| {
+        let mut joined = none.clone();
+        for &(added, suspects, weight) in more {
+            for chosen in added..=copies {
+                for held in suspects..=copies {
+                    joined[chosen][held] += ways[chosen - added][held - suspects] * weight;
+                }
             }
         }
-    }
+        joined
+    };
+    let ways = sites.iter().fold(empty_set.clone(), |ways, (share, racks)| {
+        let own = racks.iter().fold(empty_set.clone(), |own, &[others, suspects]| {
+            join(&own, &[(0, 0, 1.0), (1, 0, others), (1, 1, suspects)])
+        });
+        let counts = share.clone().flat_map(|chosen| (0..=chosen).map(move |held| (chosen, held)));
+        join(&ways, &Vec::from_iter(counts.map(|(chosen, held)| (chosen, held, own[chosen][held]))))
+    });
     let total = ways[copies].iter().sum::<f64>().max(1.0);
     ways[copies].iter().map(|weight| weight / total).collect()
 }
@@ -150,8 +190,26 @@ mod tests {
     fn chances_match_counting_by_hand() {
         // Two suspects among six racks: of the 20 sets of three, 4 have neither, 12 one and 4 both.
         let (honest, suspect) = ([1.0, 0.0], [0.0, 1.0]);
-        assert_eq!(chances(&[suspect, suspect, honest, honest, honest, honest], 3), [0.2, 0.6, 0.2, 0.0]);
+        assert_eq!(
+            chances(&[(0..=3, vec![suspect, suspect, honest, honest, honest, honest])], 3),
+            [0.2, 0.6, 0.2, 0.0]
+        );
         // Suspects on one rack never share a range.
-        assert_eq!(chances(&[[2.0, 2.0], honest, honest], 3), [0.5, 0.5, 0.0, 0.0]);
+        assert_eq!(chances(&[(0..=3, vec![[2.0, 2.0], honest, honest])], 3), [0.5, 0.5, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn one_site_has_one_copy_by_chance_and_by_legal_moves() {
+        let mut genesis = countersign_testbed::genesis(9, 9, 64);
+        countersign_testbed::give_sites(&mut genesis.charter, 3);
+        let (map, charter) = (Map::genesis(&genesis).unwrap(), &genesis.charter);
+        let measure = |nodes: Vec<ProcessId>| {
+            Watch::new(nodes.iter().map(|&id| charter.name(id).into()).collect(), &map).measure(&map).unwrap()
+        };
+        let site = measure(charter.sites["s1"].iter().copied().collect());
+        let one_each = Reach { copies: 64, any: 64, majority: 0, all: 0 };
+        assert_eq!([&site.now, &site.by_chance, &site.within_windows], [&one_each; 3]);
+        let firsts = measure(charter.sites.values().filter_map(|site| site.first().copied()).collect());
+        assert_eq!(firsts.by_chance.all, 64 / 27);
     }
 }

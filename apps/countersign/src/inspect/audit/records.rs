@@ -306,11 +306,16 @@ impl Names<'_> {
         let cluster = lineage.cluster();
         let amendment = |action, next: &Charter| {
             let was = lineage.as_of(next.number.saturating_sub(1));
-            let changed = (0..)
-                .map(ProcessId)
-                .zip(&next.members)
-                .filter(|&(id, member)| was.member(id) != Some(member) || was.site(id) != next.site(id));
-            (self.deed(action, [], changed.map(|(id, _)| id), diff::between(&was, next).join("; ")), was)
+            let mut deed =
+                self.deed(action, [], diff::members(&was, next), diff::between(&was, next).join("; "));
+            for (of, other) in [(&was, next), (next, &was)] {
+                let is_changed = |key: &&PublicKey| {
+                    !other.operators.contains(key)
+                        || of.operator_names.get(key) != other.operator_names.get(key)
+                };
+                deed.nodes.extend(of.operators.iter().filter(is_changed).map(|key| operator_name(key, of)));
+            }
+            (deed, was)
         };
         Some(match entry {
             Entry::Amendment(it) => {
