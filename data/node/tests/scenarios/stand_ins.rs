@@ -125,3 +125,27 @@ fn a_leader_asks_for_a_consent_at_one_entry_however_many_follow() {
     let asked = Vec::from_iter(cluster.history.iter().flat_map(bodies).filter_map(through));
     assert!(asked.len() >= 3 && asked.iter().all(|&it| it == asked[0]), "{asked:?}");
 }
+
+/// Approvers never call a node under a hold lost, so the new copy can go only by the word of both other voters.
+#[test]
+fn a_new_copy_applies_writes_that_follow_its_image_beside_a_voter_that_is_down_under_a_hold() {
+    let mut cluster = Cluster::new(4, 8);
+    let ([.., source], spare) = (cluster.voters(), cluster.spare());
+    cluster.amend(|charter| charter.members[usize::from(source.0)].maintenance_until_ms = u64::MAX);
+    cluster.crash(source);
+    // In other ranges the spare's node goes on without it.
+    (0..8).for_each(|range| cluster.write(&format!("k{range:09}")));
+    cluster.run(DEAD_AFTER_MS);
+    cluster.lose(move |sent| {
+        sent.to == spare && bodies(sent).iter().any(|it| matches!(it, Body::AskConsent { .. }))
+    });
+    cluster.drain(source);
+    cluster.run_until("it had its image", |it| it.copy(spare, FIRST).is_some_and(|copy| copy.ready));
+    cluster.run(1_000);
+    cluster.write("b");
+    cluster.run(2_000);
+    let copy = cluster.copy(spare, FIRST).unwrap();
+    assert_eq!(copy.applied, copy.last, "it does not apply the write");
+    cluster.heal();
+    cluster.run_until("the move had ended", |it| it.voters().contains(&spare));
+}

@@ -100,7 +100,9 @@ impl<C: Change> Raft<C> {
                 self.pass(accounted.max(self.state.commit.index), env);
             }
             let mut through = committed.min(self.state.accounts.passed.at.index);
-            if through < committed && (!(is_sure && passable == wanted) || self.is_cut_off_in_a_move(env)) {
+            // A learner may be barred from passing by a voter that is out and not lost.
+            let will_pass = is_sure && passable == wanted && self.state.accounts.is_voter;
+            if through < committed && (!will_pass || self.is_cut_off_in_a_move(env)) {
                 through = through.max(self.witnessed_through(committed, env));
                 // It will take these entries for passed as soon as it is sure.
                 if through > self.state.commit.index {
