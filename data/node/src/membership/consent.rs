@@ -8,7 +8,7 @@ use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task, Voters};
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::Isolation;
-use countersign_types::{Bytes, Millis, ProcessId, RulesVersion, Signature, Signed, Span, Version};
+use countersign_types::{Bytes, Millis, ProcessId, RangeId, RulesVersion, Signature, Signed, Span, Version};
 
 use super::resize;
 use crate::action::{Action, Actions};
@@ -106,9 +106,7 @@ impl Consents {
             Step::Remove { seat, failed: false } => Some(seat) != add,
             Step::Split => {
                 let Task::Split { at, child } = &order.task else { return false };
-                // A branch of the log that an epoch has discarded may have given out the same id.
-                env.local.partners.first_keys.get(child).is_none_or(|start| start == at)
-                    && (copy.raft.leads() || self.sees_need_to_split(copy, at, env, out))
+                is_free(*child, at, env) && (copy.raft.leads() || self.sees_need_to_split(copy, at, env, out))
             }
             Step::Abandon { stalled: false } => {
                 is_overtaken(copy, order, env)
@@ -185,6 +183,11 @@ fn waits_for_settlement(copy: &State, order: &Order, step: Step, env: &Env) -> b
     };
     let is_holder = |seat: Seat| seat != add && !(env.is_dead(seat.node) || env.is_absent(seat.node));
     is_judge && !copy.summary.disputes.is_empty() && cause != Cause::Repair && leaving.is_none_or(is_holder)
+}
+
+/// Whether this node can hold a split's child. A branch of the log that an epoch has discarded may have given out its id.
+pub fn is_free(child: RangeId, at: &Bytes, env: &Env) -> bool {
+    env.local.partners.first_keys.get(&child).is_none_or(|start| start == at)
 }
 
 /// The step that seats an order's new copy, against the voter that this copy would have it replace.

@@ -10,7 +10,8 @@ use countersign_types::wire::replica::Body;
 use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 
 use super::consent::{
-    is_degraded, is_given_up, is_overtaken, is_unfit, lost_voter, may_give_back, must_be_undone, promotion,
+    is_degraded, is_free, is_given_up, is_overtaken, is_unfit, lost_voter, may_give_back, must_be_undone,
+    promotion,
 };
 use super::resize;
 use crate::action::Actions;
@@ -225,6 +226,8 @@ impl Work {
             }
             // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
             // along only with what operators signed, or what it found necessary itself.
+            // The child's voters would follow this node, which could not hold it.
+            Task::Split { at, child } if !is_free(*child, at, env) => return give_up,
             Task::Split { at, .. } => {
                 let reason = env.chain.map().split_reason(order.range);
                 let is_justified = split_at == Some(at) || reason == SplitReason::Operators;

@@ -163,6 +163,27 @@ fn under_the_third_rules_no_split_takes_the_id_of_a_copy_that_holds_data() {
     KEYS.iter().for_each(|key| cluster.assert_holds(key));
 }
 
+/// The other two voters know nothing of the namesake, and would consent.
+#[test]
+fn a_leader_gives_up_a_split_whose_childs_id_another_of_its_copies_has() {
+    let (mut cluster, parent) = with_keys(Cluster::under(RulesVersion::V3, 6, 32));
+    let (map, first) = (cluster.map(), cluster.voters());
+    let shares_only_its_leader =
+        |shape: &Shape| shape.succession().map(|node| first.contains(&node)).eq([true, false, false]);
+    let other = shapes(map).into_iter().find(shares_only_its_leader).unwrap().range;
+    let key = format!("k{:09}x", other.0);
+    cluster.write(&key);
+    let child = cluster.split_and_settle("b");
+    cluster.split_and_settle("d");
+    cluster.lost_receipts = Some(FIRST);
+    cluster.begin_epoch(parent);
+    assert_eq!(cluster.map().next_range_id(), child);
+    cluster.order_split(&key);
+    cluster.run(20_000);
+    cluster.write(&key);
+    KEYS.iter().for_each(|key| cluster.assert_holds(key));
+}
+
 #[test]
 fn the_map_follows_a_range_that_has_left_all_its_nodes() {
     for stays in [Standing::Draining, Standing::Retired] {
