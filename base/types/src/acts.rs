@@ -1,5 +1,5 @@
 //! What is put on record for auditors. Nodes record uses of the keys that can destroy, read or decide data in bulk. Each
-//! copy that takes part does so, so one node cannot hide it. Routers record what only they know: their users.
+//! copy that takes part does so, so one node cannot hide it. Routers and feeders record what only they know: their users.
 //!
 //! No act holds a value, the name of a row, or anything that is derived from a password.
 
@@ -39,7 +39,7 @@ pub enum ActKind {
 }
 
 impl ActKind {
-    /// Only routers record these, and only nodes the others.
+    /// Nodes record none of these, and all the others.
     pub fn is_about_users(&self) -> bool {
         matches!(
             self,

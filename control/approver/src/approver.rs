@@ -196,7 +196,7 @@ impl Approver {
                 let entry = intake::statements(chain, time_ms, from.id, signed)?;
                 self.offer(now, from.id, entry)?
             }
-            (Role::Node | Role::Router, Message::Control(DatedStatements(signed))) => {
+            (Role::Node | Role::Router | Role::Reader, Message::Control(DatedStatements(signed))) => {
                 let entry = self.senders.receive(now, time_ms, from.id, signed, chain)?;
                 self.offer(now, from.id, entry)?
             }

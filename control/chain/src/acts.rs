@@ -2,6 +2,8 @@
 //!
 //! They wait in a saved file until the map shows their record, so neither a restart nor an outage of the log loses them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use countersign_types::acts::{Act, ActKind, MAX_RANGES_LISTED, Record};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
@@ -144,19 +146,13 @@ impl Acts {
             it.seen.is_none_or(|(first, latest)| now >= (latest + ACT_ENDED_MS).min(first + LONG_ACT_MS))
         };
         // A number that came from an old map could be taken for logged.
-        if !self.unrecorded.waiting.iter().any(is_due)
-            || !chain.is_fresh(clock)
-            || self.log_space.available(chain.map().time_ms(), RECORDS) == 0
-        {
+        let room = self.log_space.available(chain.map().time_ms(), RECORDS);
+        if !self.unrecorded.waiting.iter().any(is_due) || !chain.is_fresh(clock) || room == 0 {
             return None;
         }
-        let (Unrecorded { offered, waiting }, mut bytes) = (self.unrecorded.change(), 0);
-        let is_taken = |it: &mut Waiting| {
-            let is_taken = bytes < RECORD_BYTES && is_due(it);
-            bytes += if is_taken { codec::size(&it.act) } else { 0 };
-            is_taken
-        };
-        let acts = waiting.extract_if(.., is_taken).map(|it| it.act).collect();
+        let Unrecorded { offered, waiting } = self.unrecorded.change();
+        let acts = take_in_turns(waiting, is_due, (room as usize).clamp(LEAST_RECORD_BYTES, RECORD_BYTES));
+        let bytes: usize = acts.iter().map(codec::size).sum();
         self.log_space.change().charge(
             chain.map().time_ms(),
             RECORDS,
@@ -164,4 +160,47 @@ impl Acts {
         );
         Some(offered.insert(Record { number: last + 1, acts }).clone())
     }
+}
+
+/// Takes the acts of one record. Each user's purges and each key's acts stay in order, and so do all changes of users. But
+/// none waits behind another's backlog: the first of each comes first, from the shortest line on.
+fn take_in_turns(waiting: &mut Vec<Waiting>, is_due: impl Fn(&Waiting) -> bool, room: usize) -> Vec<Act> {
+    let mut lines = BTreeMap::<_, Vec<usize>>::new();
+    for (at, it) in waiting.iter().enumerate().filter(|(_, it)| is_due(it)) {
+        let doer = match &it.act.kind {
+            ActKind::Purge { by, .. } | ActKind::Read { by, .. } | ActKind::Unlisted { by, .. } => {
+                (Some(*by), None)
+            }
+            ActKind::AskedPurge { user, .. } | ActKind::AskedPurges { user, .. } => (None, Some(user)),
+            ActKind::Settlement { .. } | ActKind::Users { .. } | ActKind::User { .. } => (None, None),
+        };
+        lines.entry(doer).or_default().push(at);
+    }
+    let places =
+        lines.values().flat_map(|line| line.iter().enumerate().map(|(turn, &at)| (turn, line.len(), at)));
+    let (mut taken, mut bytes) = (vec![false; waiting.len()], 0);
+    for (turn, _, at) in BTreeSet::from_iter(places) {
+        if bytes >= if turn == 0 { RECORD_BYTES } else { room } {
+            break;
+        }
+        (taken[at], bytes) = (true, bytes + codec::size(&waiting[at].act));
+    }
+    let mut taken = taken.into_iter();
+    waiting.extract_if(.., |_| taken.next() == Some(true)).map(|it| it.act).collect()
+}
+
+#[test]
+fn a_purge_waits_behind_no_other_users_purges_and_no_list_of_users() {
+    let purge = |user: &str, bytes| ActKind::AskedPurge {
+        user: user.into(),
+        span: countersign_types::Span { start: vec![b'x'; bytes].into(), end: None },
+    };
+    let user =
+        |at: u32| ActKind::User { name: at.to_string(), rights: None, is_new: true, has_new_password: false };
+    let kinds = (0..6_000).map(user).chain((0..100).map(|_| purge("flood", 4_000))).chain([purge("real", 1)]);
+    let mut waiting =
+        Vec::from_iter(kinds.map(|kind| Waiting { act: Act { kind, ranges: [].into() }, seen: None }));
+    let [first, second] = [(); 2].map(|()| take_in_turns(&mut waiting, |_| true, LEAST_RECORD_BYTES));
+    assert!(first.iter().any(|act| act.kind == purge("real", 1)));
+    assert!([first, second].concat().iter().any(|act| act.kind == user(0)), "the users wait for the flood");
 }

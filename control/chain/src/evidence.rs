@@ -134,7 +134,9 @@ fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool
             reporter == Role::Node
         }
         FeedGap => matches!(reporter, Role::Node | Role::Reader) && accused == Some(reporter),
-        RecordsDelayed => matches!(reporter, Role::Node | Role::Router) && accused == Some(reporter),
+        RecordsDelayed => {
+            matches!(reporter, Role::Node | Role::Router | Role::Reader) && accused == Some(reporter)
+        }
         FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay

@@ -174,6 +174,8 @@ pub const REPORT_DELAY_MS: Millis = 10_000;
 pub const DELAYED_USERS_NAMED: usize = 8;
 /// A record is closed at this size, and costs the log a signature and a block besides.
 pub const RECORD_BYTES: usize = 16 << 10;
+/// Once the log's room is used up, records are this small, so that the next can follow in a minute or two.
+pub const LEAST_RECORD_BYTES: usize = 2 << 10;
 pub const RECORD_OVERHEAD_BYTES: usize = 700;
 /// Half of what approvers let a process add to the log beyond real events.
 pub const RECORDS: Rate = Rate { per_s: 32, burst: 256 << 10 };

@@ -1,4 +1,4 @@
-//! What a router has the command log record for auditors: each change to its users, and the user behind each purge.
+//! What a router or a feeder has the command log record for auditors: each change to its users, and the user behind each purge.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use countersign_chain::{Acts, ChainClient, Saved};
 use countersign_types::acts::{Act, ActKind};
 use countersign_types::order::DatedStatements;
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Hash, Millis, Now, Outbox, RulesVersion, Span};
+use countersign_types::{Hash, Millis, Now, Outbox, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::Router;
@@ -39,6 +39,10 @@ fn chain(router: &mut Router) -> &mut ChainClient {
     router.chain.followed_mut().expect("a sibling keeps no records")
 }
 
+fn is_recorded(chain: &ChainClient) -> bool {
+    chain.charter().records_users_of(chain.identity().id)
+}
+
 impl Records {
     pub fn open(router: &mut Router, users: Accounts, now: Now) -> Self {
         let files = chain(router).files();
@@ -60,7 +64,7 @@ impl Records {
     }
 
     fn note(&mut self, chain: &mut ChainClient, kinds: impl Iterator<Item = ActKind>, now: Now) {
-        if chain.charter().rules >= RulesVersion::V5 {
+        if is_recorded(chain) {
             kinds.for_each(|kind| self.acts.note(Act { kind, ranges: [].into() }, now, chain));
             // With a full disk they still reach the log, unless the router dies first.
             if let Err(error) = self.acts.save_now(chain.files()) {
@@ -71,8 +75,7 @@ impl Records {
 
     pub fn turn(&mut self, router: &mut Router, now: Now, out: &mut Outbox) {
         let chain = chain(router);
-        let can_describe =
-            chain.charter().rules >= RulesVersion::V5 && self.acts.waiting() < MAX_WAITING_USERS;
+        let can_describe = is_recorded(chain) && self.acts.waiting() < MAX_WAITING_USERS;
         let users = self.undescribed.take_if(|_| can_describe);
         if let Some(users) = users.filter(|users| self.described.as_ref() != Some(users)) {
             self.note(chain, changes(self.described.as_ref(), &users).into_iter(), now);

@@ -99,7 +99,7 @@ pub fn digest(users: &[User]) -> Hash {
 }
 
 /// The users as the command log records them. Every field is taken apart by name, so that no new right goes unrecorded.
-pub(crate) fn accounts(users: &[User]) -> Accounts {
+pub fn accounts(users: &[User]) -> Accounts {
     let account = |user: &User| {
         let User { name, salt, password_hash, read_only, prefixes, add_only, write_once, delete_spans } =
             user;

@@ -8,6 +8,6 @@
 
 **Fix.** A leader gives up a split whose child it cannot hold. The id is then free for the first child, which the map can adopt.
 
-**Left.** If the shared node only follows, the split is made, and [one range is not repaired](fork-gives-one-id-twice.md). If it takes the lead between the split's entry and its commit, the child should wait as before. That is read in the code, and not staged.
+**Left.** The script still fails, by a second cause. If the shared node only follows, the split is made, and [one range is not repaired](fork-gives-one-id-twice.md). If it takes the lead between the split's entry and its commit, the child should wait as before. That is read in the code, and not staged.
 
 **Test.** `a_leader_gives_up_a_split_whose_childs_id_another_of_its_copies_has`, and the script of this name.

@@ -269,6 +269,7 @@ fn a_new_approvers_site_undoes_nothing_but_an_old_members_does() {
     let (mut next, new) = (was.successor(), ProcessId(was.members.len() as u16));
     let old = was.with_role(Role::Approver).next().unwrap();
     next.members.push(countersign_testbed::member("new".into(), Role::Approver, "new".into()));
+    next.members[usize::from(old.0)].standing = Standing::Retired;
     next.set_site(new, Some("s1"));
     assert_eq!(undone(&was, &next).map(|slip| slip.reason), None);
     next.set_site(old, Some("elsewhere"));

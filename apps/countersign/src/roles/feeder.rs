@@ -13,8 +13,9 @@ use countersign_gateway::users;
 use countersign_net::{descriptors, now};
 use countersign_resp::Service;
 use countersign_router::Router;
+use countersign_router::records::Records;
 use countersign_types::wire::routers::Serving;
-use countersign_types::{Charter, Machine, PublicKey, Role, feed};
+use countersign_types::{Machine, PublicKey, Role, feed};
 use rustix::fs::Mode;
 use signal_hook::consts::SIGHUP;
 use tokio::sync::watch;
@@ -101,8 +102,8 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         tell: Box::new(move |note| _ = (tell.send(note), waker.wake())),
     };
     crate::http::run(writer.check())?;
-    let mut server = serve(args, &streams, feeder.charter(), log)?;
-    server.iter().for_each(|(_, serving)| feeder.router.set_serving(serving.clone()));
+    let mut server = serve(args, &streams, &mut feeder.router, log)?;
+    server.iter().for_each(|(_, serving, _)| feeder.router.set_serving(serving.clone()));
     let write =
         move || crate::http::run::<()>(async { writer.run().await }).expect("an event loop can be made");
     std::thread::Builder::new().name("archive".into()).spawn(write)?;
@@ -135,9 +136,12 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
             charter = feeder.charter().clone();
             trust_feeders(&streams, &feeders, &feeder);
         }
-        if let Some((server, serving)) = server.as_mut().filter(|_| reload_wanted.take()) {
-            reload(args, server, serving);
-            feeder.router.set_serving(serving.clone());
+        if let Some((server, serving, records)) = &mut server {
+            if reload_wanted.take() {
+                reload(args, server, serving, records);
+                feeder.router.set_serving(serving.clone());
+            }
+            records.turn(&mut feeder.router, now(), network.outbox());
         }
         if readiness.is_due() {
             own_charter.follow(feeder.router.chain());
@@ -153,6 +157,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         }
     }
     readiness.set(STOPPING);
+    server.iter_mut().for_each(|(.., records)| records.save(&mut feeder.router));
     Ok(())
 }
 
@@ -194,12 +199,14 @@ fn trust_feeders(streams: &Streams, present: &watch::Sender<Vec<PublicKey>>, fee
 fn serve(
     args: &Args,
     streams: &Arc<Streams>,
-    charter: &Charter,
+    router: &mut Router,
     log: Arc<Log>,
-) -> Result<Option<(Arc<Server>, Serving)>> {
+) -> Result<Option<(Arc<Server>, Serving, Records)>> {
     let Some((address, users)) = args.listen.zip(args.users.as_ref()) else { return Ok(None) };
     let users = users::load(users)?;
-    let users_digest = users::digest(&users);
+    let (users_digest, records) =
+        (users::digest(&users), Records::open(router, users::accounts(&users), now()));
+    let charter = router.chain().charter();
     let mut service = Service::new(users, u64::from_le_bytes(countersign_credentials::random()));
     service.access = AccessLog::new(log, false);
     let tls = args.tls.files().map(|files| files.load()).transpose()?;
@@ -207,13 +214,14 @@ fn serve(
     let server =
         Server::start(address, streams.clone(), service, tls, descriptors::spare(charter, Role::Reader) / 2)?;
     tracing::info!(%address, "serving consumers");
-    Ok(Some((server, Serving { users_digest, certificate_expires_unix_ms, ..Serving::default() })))
+    Ok(Some((server, Serving { users_digest, certificate_expires_unix_ms, ..Serving::default() }, records)))
 }
 
 /// Each file stands alone: a botched renewal must not keep a removed user in.
-fn reload(args: &Args, server: &Server, serving: &mut Serving) {
+fn reload(args: &Args, server: &Server, serving: &mut Serving, records: &mut Records) {
     let set_users = |users: Vec<_>| {
         serving.users_digest = users::digest(&users);
+        records.set_users(users::accounts(&users));
         server.service().set_users(users)
     };
     let users = args.users.as_ref().map(|path| users::load(path).map(set_users));

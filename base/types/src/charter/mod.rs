@@ -246,6 +246,15 @@ impl Charter {
         site.into_iter().for_each(|site| _ = self.sites.entry(site.to_owned()).or_default().insert(id));
     }
 
+    /// Whether the log takes this member's records of its users. A feeder has a reader's key.
+    pub fn records_users_of(&self, id: ProcessId) -> bool {
+        match self.role(id) {
+            Some(Role::Router) => self.rules >= RulesVersion::V5,
+            Some(Role::Reader) => self.rules >= RulesVersion::V6,
+            _ => false,
+        }
+    }
+
     /// For an epoch's charter. One with no [date](Self::lapses_ms) is from an earlier release, and may be of any age.
     pub fn has_lapsed(&self, date_ms: Millis) -> bool {
         self.lapses_ms.is_none_or(|lapses_ms| date_ms >= lapses_ms)

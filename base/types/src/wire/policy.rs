@@ -21,6 +21,8 @@ const LISTENERS: &[Role] = &[Node, Approver];
 /// Those that send nodes commands.
 const CLIENTS: &[Role] = &[Router, Reader];
 const DATA_PATH: &[Role] = &[Node, Router];
+/// Those that have the log record their acts or their users.
+const RECORDERS: &[Role] = &[Node, Router, Reader];
 /// Those that ask approvers questions.
 const OBSERVERS: &[Role] = &[Observer, Reader];
 /// Those that read the old log.
@@ -142,7 +144,7 @@ kinds! {
 
     Chain::Confirm:       ANYONE      => LISTENERS,   SMALL;
     Chain::Confirmed:     LISTENERS   => ANYONE,      SMALL;
-    Control::DatedStatements: DATA_PATH => APPROVER,   LONG;
+    Control::DatedStatements: RECORDERS => APPROVER,   LONG;
 
     Health::AskHoldings:  OBSERVERS   => NODE,        MEDIUM;
     Health::Holdings:     NODE        => OBSERVERS,   LONG;

@@ -8,6 +8,7 @@
 
 use std::mem::discriminant;
 
+use countersign_types::acts::{Act, ActKind};
 use countersign_types::order::{DatedStatements, Ending, Seat, Statement, Statements, Task, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
 
@@ -77,13 +78,18 @@ pub fn admit_dated(map: &Map, time_ms: Millis, signed: &Signed<DatedStatements>)
         None => statements.iter().any(|statement| counts(map, time_ms, signed.signer, statement)),
     };
     require(is_new, Refusal::NothingNew)?;
-    // A router may add to the record, but has no say about any range.
-    let is_routers = map.charter.rules >= RulesVersion::V5
-        && statements.is_empty()
-        && map.charter.role(signed.signer) == Some(Role::Router);
-    map.check_signer(signed, if is_routers { Role::Router } else { Role::Node })?;
+    // Whoever has users may add to the record, but has no say about any range.
+    let role = map
+        .charter
+        .role(signed.signer)
+        .filter(|_| statements.is_empty() && map.charter.records_users_of(signed.signer));
+    map.check_signer(signed, role.unwrap_or(Role::Node))?;
     let mut acts = record.iter().flat_map(|record| &record.acts);
-    require(acts.all(|act| act.kind.is_about_users() == is_routers), Refusal::WrongSigner)
+    let is_its_own = |act: &Act| match act.kind {
+        ActKind::AskedPurge { .. } | ActKind::AskedPurges { .. } => role == Some(Role::Router),
+        _ => act.kind.is_about_users() == role.is_some(),
+    };
+    require(acts.all(is_its_own), Refusal::WrongSigner)
 }
 
 /// Whether a vote that stands keeps this one out. A node that could take its word back at will could fill the log.

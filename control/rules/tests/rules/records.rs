@@ -35,3 +35,16 @@ fn a_router_records_its_users_once_and_nothing_else() {
         assert_eq!([(); 2].map(|()| log.block(&own).is_ok()), [rules == RulesVersion::V5, false]);
     }
 }
+
+#[test]
+fn a_feeder_records_its_users_but_no_purge() {
+    for rules in [RulesVersion::V5, RulesVersion::V6] {
+        let mut log = under(rules, 3, 3, 1);
+        log.amend(|charter| charter.members.push(member("feeder".into(), Role::Reader, String::new())));
+        let feeder = log.with_role(Role::Reader)[0];
+        let purges = record(&log, feeder, ActKind::AskedPurges { user: "a".into(), count: 1 }, Vec::new());
+        assert_eq!(rejection(&mut log, purges), Refusal::WrongSigner);
+        let own = [record(&log, feeder, ActKind::Users { count: 1 }, Vec::new())];
+        assert_eq!(log.block(&own).is_ok(), rules == RulesVersion::V6);
+    }
+}
