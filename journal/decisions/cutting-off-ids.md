@@ -22,7 +22,7 @@ A first design compared the tables' numbers, but a merge that runs beside a chec
 **A lying leader** gains nothing. The entry carries the same permit of two voters, and every copy takes the earlier of the permit's time and the leader's. The leader could already list any id that the permit covered.
 
 **A bug that a second reader found.** The entry does nothing while keys are closed, and at first each copy judged that by what it had applied. A follower that got a split and this entry together still saw the closed keys that the split gave away, and kept ids that the others deleted.
-Opening a snapshot had the same flaw. Both now go by the range's bounds at the entry. It was found by reading. A scenario for the ids ends in `copy-diverged` without the fix. The snapshot has no test of its own.
+Opening a snapshot had the same flaw. Both now go by the range's bounds at the entry. It was found by reading. A scenario for the ids ends in `copy-diverged` without the fix. So does one for the snapshot.
 
 **What stays.** The leader still makes its passes, which date a restore's ids and show when anything is due. A range with keys that a restore has closed still lists its ids. Space comes back when samples show enough of the ids to be hidden, even in a store that takes no writes.
 

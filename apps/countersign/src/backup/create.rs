@@ -66,6 +66,11 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
         {
             Ok(plan) => check_agreement(Some(&plan.terms), base, &recipients).map(|()| plan)?,
             Err(finished) => {
+                // Only a share with no ranges can come too late for its own backup.
+                ensure!(
+                    sharing.resume || sharing.own((0..finished.manifest.parts.len()).collect()).is_empty(),
+                    "{vault} already holds a finished backup; give each backup a new place"
+                );
                 origin::check_signature(&vault, &finished, cluster.key.public()).await?;
                 check_agreement(finished.manifest.terms.as_ref(), base, &recipients)?;
                 finished.show("already backed up", common.json);

@@ -127,6 +127,7 @@ fn a_backup_that_is_shared_or_resumed_is_still_of_the_moment_at_which_it_began()
         _ = ["--share=2/3", "--share=3/3"]
             .map(|share| scope.spawn(move || create(source, shared, &[share]).unwrap()));
     });
+    assert_fails(create(&source, &shared, &["--share=2/3"]), "already holds a finished backup");
     let resumed = create(&source, &killed, &["--resume"]).unwrap();
     assert_eq!(create(&source, &killed, &["--resume"]).unwrap(), resumed);
 

@@ -364,3 +364,26 @@ fn a_merge_keeps_a_backups_earlier_moment_and_under_earlier_rules_waits_for_its_
         cluster.run_until("they merged", |it| it.map().range_count() == 1);
     }
 }
+
+#[test]
+fn a_copy_that_gets_a_split_and_a_snapshot_together_opens_it_as_the_others_did() {
+    let mut cluster = Cluster::new(3, 1);
+    pay(&mut cluster, "{a}", "id");
+    let (restore, span) = (Restore::default().into(), Span::prefixed(b"{z}"));
+    let close = RestoreStep::Advance { restore, span, from: vec![None], to: Some(Stage::Checking) };
+    cluster.ask(0, Command::Restore(close.into())).unwrap();
+    let behind = cluster.voters().into_iter().find(|&node| node != leader(&cluster)).unwrap();
+    // No tick may follow the split, since a copy applies all before a tick.
+    let asks_for_tick = |sent: &Sent| bodies(sent).iter().any(|body| matches!(body, Body::AskElapsed(_)));
+    cluster.lose(move |sent| sent.touches(behind) || asks_for_tick(sent));
+    cluster.split("{m}");
+    // The upper range has the closed keys, so only the lower one opens it.
+    assert!(create(&mut cluster, LIFE_MS, Owner::BACKUP).is_err());
+    cluster.heal();
+    cluster.run(5_000);
+    assert!(
+        cluster.copy(behind, FIRST).unwrap().applied
+            >= cluster.copy(leader(&cluster), FIRST).unwrap().applied
+    );
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
+}
