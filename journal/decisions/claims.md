@@ -24,7 +24,7 @@ Three parties cannot tell that from a failure, so a fourth must choose. Yet the 
 
 **Cost.** The loser of a cut link is no spare in the ranges that the two share. A second cut, a partition that leaves approvers hearing both sides, or a restart of both ends can stop ranges that used to serve. With five copies, so can one cut between two sites, if its pairs are not all won by one side. A liar can stop its ranges by claiming its peers, as it could already in other ways.
 
-**What is left.** [Deposits](deposits.md) are an unfinished attempt at these. In each case L lies, and B and C are honest.
+**What is left.** [Deposits](deposits.md) have since closed these, but for a cut that looks like a lost site from both sides. In each case L lies, and B and C are honest.
 
 | Counterexample | Why it stays |
 |---|---|

@@ -1,33 +1,59 @@
 # Deposits for a copy that is out
 
-> **The data path.** Unfinished, and no part of the product: approvers hold what a node backs without a peer, so that failures in turn lose nothing to a liar.
+> **The data path.** Approvers hold the hash of what a node backs without a peer, so that failures in turn lose nothing to a liar. Why followers no longer promise before their sync.
 
-**Problem.** [Claims](claims.md) leave a liar three ways to lose a write: failures in turn, a cut that hides a node from approvers, and a restart that forgets a note or a promise. None has been shown to be forced.
+**Problem.** [Claims](claims.md) left a liar three ways to lose a write: failures in turn, a cut that hides a node from approvers, and a restart that forgets a note or a promise. Scenarios showed each.
 
 | Option | Verdict |
 |---|---|
 | Claims that never lapse | An honest range would need operators after any two failures in turn |
 | A notary for each range | It changes the map, the rules, moves and elections |
-| Deposits | Built, as [a patch](deposits.patch) that does not pass its tests yet |
+| Deposits | Chosen. The returning copy learns *what* it has missed, so an honest third copy can simply hand that over |
 
 **Design.**
 
 - Before a copy passes an entry without a peer, three approvers and its own disk hold the entry's signed link.
 - An approver grants no claim, and takes no deposit, until the node has collected its peer's. Those become debts.
-- Notes and unsynced promises go on the page before they leave, and into the log before a stop or a shutting out.
-- A node does without an approver only if a router misses it too. One loss is then left: a node and a router are cut off from the approvers and the third copy, and the liar reaches both sides. That looks like the death of all those, which failover must survive.
+- A note goes on the page before it leaves, and into the log before a stop or a shutting out.
+- A node does without an approver only if a router misses it too. No timer does that.
 
-Each write beside a down node would cost two round trips to approvers and two syncs more. That is not measured.
+## What the first version got wrong
 
-| Check of the patch, once each | Result |
+It failed 26 scenarios, and 8 of 15,000 seeds of Raft beside a liar with any number of failures.
+
+| Fault | Cure |
 |---|---|
-| Its model of two nodes and four approvers | Holds in 409,515 states, and breaks without any of five conditions |
-| The node's tests of liars | 90 passed |
-| Scenarios, which may have been cut short | 611 passed and 18 failed. Not traced |
-| Raft beside a liar, with any number of failures, three voters | 4 of 10,000 seeds fail. In 8589941988 no honest copy holds an answered write |
-| The same during a move | 4 of 3,000 fail. In 8589934790 a read would be old |
-| The same with five voters | None of 2,000 fails, but they answer too few entries to count |
-| The simulator, real processes, and a build since its last rebase | Not run |
+| A follower promised before its sync, and kept that as a *pledge* until the two met. If both restarted, the meeting released it | Followers promise only after their sync. That deleted pledges, and a write to the page for every write |
+| A debt counted as paid once the copy had passed the entry in memory, so nothing kept it through a crash | It is paid once the entry is on disk too |
+| A kept debt of a later term released the copy's old tail. But its creditor might only have *asked* for that entry, and could drop it | Only what the creditor has passed releases anything. So a node deposits once more when it first passes an entry of a term |
+| A leader gave up a reply before a slow follower's deposit was held. With round trips of 600 ms every request failed | It waits for two more of the slowest voter's round trips |
+| A copy that had been cut off took a later term's deposit for a fork | It enters that term |
+| After two lost disks, the laggard's deposits needed a second vouch | Writing the disks off gives those up too |
 
-**Wrong guesses.** A leader cannot count a follower's unsynced promise, since one crash of both followers would then stop an honest range. And a node must keep its own deposits, or its peer's first answer after a restart releases them.
-Some of the patch's scenarios lose no write even without it, so their liar needs mending.
+**Wrong guesses.** We blamed the slow voter's failures on grants too short for its leases, and made them last longer for slow nodes. Its reads took the log anyway, so that was taken out.
+We had kept early promises for their speed, and found three holes in them before we gave them up. A leader cannot count one at all, since one crash of both followers would then stop an honest range.
+
+## Cost
+
+- Each write beside a node that is out waits for a sync and a round trip to the approvers, at the leader and at the follower.
+- A write waits for the slower follower's sync, for up to 10 ms, and then for its note. Both other copies ask for that note, where only the leader did.
+- Beside a lost voter, one whose round trips take a second fails some requests for good. At 800 ms none fails.
+- A failover with two approvers down waits 700 ms for a router to miss them.
+- A leader that crashes with an unsent entry may have passed it, for all that it knows. If a second voter fails before it has deposited an entry of the next term, the range waits for that voter or for operators.
+- After `draft vouch` for a disk that is in fact old, the range waits for a second vouch, where it used to drop writes.
+
+## What is left
+
+L lies, and B and C are honest.
+
+| Run | B, a router and two approvers | C, a router and the other two | L |
+|---|---|---|---|
+| 1 | Take a write | Are lost with their site | Honest |
+| 2 | Are lost with their site | Answer a read | Honest |
+| 3 | As in run 1 | As in run 2 | Shows each side its part of those runs, across a cut that only it can cross |
+
+Neither side can tell run 3 from its own run, and each of those is one lost site, which must heal with no operator. So run 3 loses the write, in any design that survives the loss of two approvers.
+The same argument holds for a cut link while all approvers are down, since ranges must fail over without them.
+`known_issue_a_liar_loses_no_write_across_a_cut_that_parts_the_approvers_and_the_routers` stages run 3.
+
+Two more limits are choices. A node does with two approvers as soon as one is away, so that one which lies beside one that is down stops no failover. And approvers save deposits once a second, so three of them that crash together forget the last second's, unless the depositor still runs.

@@ -73,6 +73,14 @@ pub trait RunPage {
     fn read(&self) -> Option<Progress>;
 
     fn write(&mut self, progress: Progress) -> Result<(), DiskError>;
+
+    /// What earlier processes have jotted. The last bytes may be missing, if their call never returned.
+    fn jottings(&self) -> Vec<u8>;
+
+    fn jot(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
+
+    /// Replaces all jottings at once.
+    fn jot_anew(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
 }
 
 /// Independent ordered key spaces within a [`Store`].

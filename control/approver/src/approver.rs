@@ -9,7 +9,8 @@ use countersign_types::report::{Alert, Kind, Report};
 use countersign_types::status::{RangeAtRisk, Status};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Hints, Question};
-use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::health::{HealthMessage, MESSAGE_DEPOSITS};
+use countersign_types::wire::history::Parcel;
 use countersign_types::{
     Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
 };
@@ -20,6 +21,7 @@ use crate::budget::Budget;
 use crate::claims::Register;
 use crate::clock::LogClock;
 use crate::decisions::{Decisions, Submission};
+use crate::depot::Depot;
 use crate::draw::Draw;
 use crate::hearing::{self, Hearing};
 use crate::limits::{HEARD_MS, PAUSE_MS, REVIEW_MS};
@@ -49,6 +51,7 @@ pub struct Approver {
     watch: Watch,
     starts: Starts,
     claims: Register,
+    depot: Depot,
     testifier: Testifier,
     hearing: Hearing,
     neglect: Neglect,
@@ -94,7 +97,8 @@ impl Approver {
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
             starts,
-            claims: Register::new(now.steady_ms),
+            claims: Register::new(seed, chain.head().height == 0, now.steady_ms),
+            depot: Depot::open(seed, chain.files()),
             alerts,
             chain,
         })
@@ -111,6 +115,8 @@ impl Approver {
     /// Call it before a clean stop.
     pub fn save(&mut self) -> Result<(), DiskError> {
         self.chain.save();
+        let (name, parcels) = self.depot.file();
+        self.chain.files().replace(name, &parcels)?;
         self.alerts.save(self.chain.files())
     }
 
@@ -159,13 +165,33 @@ impl Approver {
             }
             (Role::Node, Message::Health(HealthMessage::Claims(mut claims))) => {
                 claims.peers.retain(|&peer, _| chain.charter().member(peer).is_some());
-                out.send_any(from, self.claims.note(from.id, claims, now.steady_ms));
+                out.send_any(from, self.claims.note(from.id, claims, &self.depot, now.steady_ms));
+            }
+            (Role::Node, Message::Health(HealthMessage::AskRivals)) => {
+                out.send(from, self.claims.tell(from.id, &self.depot, now.steady_ms))
+            }
+            (Role::Node, Message::Health(HealthMessage::Deposit(parcels))) => {
+                let mut taken = Vec::new();
+                for parcel in parcels.into_iter().take(MESSAGE_DEPOSITS).filter(|it| it.signer == from.id) {
+                    let Parcel { peer, id, .. } = parcel.value;
+                    let is_open = chain.charter().member(peer).is_some()
+                        && !self.claims.has_granted(peer, from.id, now.steady_ms);
+                    taken.extend((is_open && self.depot.take(parcel, chain.map())).then_some(id));
+                }
+                out.send(from, HealthMessage::Deposited(taken));
+            }
+            (Role::Node, Message::Health(HealthMessage::Collected(numbers))) => {
+                self.depot.hand_over(from.id, &numbers);
+                self.claims.untold.insert(from.id);
+                out.send_any(from, self.depot.offer(from.id));
             }
             (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
                 let (nonce, head) = (heartbeat.nonce, chain.head());
                 chain.note_head(now, from, heartbeat.head, out);
                 let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.map());
                 let suspects = self.watch.suspects().to_vec();
+                // Before the record of its start, which lets its copies recover.
+                out.send_any(from, self.depot.offer(from.id));
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
                 let held = Some(self.starts.of(from.id))
                     .filter(|held| held.latest != nonce || self.starts.is_cleared(from.id));
@@ -188,6 +214,9 @@ impl Approver {
                 }
                 self.routers.note(now, from, &report);
                 out.send(from, HealthMessage::KeyCount(self.progress.keys));
+            }
+            (Role::Router, Message::Health(HealthMessage::AskKeyCount)) => {
+                out.send(from, HealthMessage::KeyCount(self.progress.keys))
             }
             (_, Message::Health(HealthMessage::Running(running))) => {
                 self.rolls.note_running(now.steady_ms, from.id, running)
@@ -390,6 +419,9 @@ impl Approver {
                 .for_each(|(reporter, entry)| self.pool.add(now.steady_ms, reporter, entry));
         }
         self.watch.save_if_due(now, chain.files());
+        if let Some((name, parcels)) = self.depot.review(now.steady_ms, chain.map()) {
+            chain.files().replace_later(name, parcels);
+        }
         self.alerts.ask_if_due(now, chain, out);
         self.alerts.save_if_due(now, chain.files());
     }
@@ -420,9 +452,10 @@ impl Machine for Approver {
         let gap_ms = now.steady_ms - std::mem::replace(&mut self.ticked_ms, now.steady_ms);
         if gap_ms >= PAUSE_MS {
             self.watch.note_pause(now, gap_ms);
-            self.claims = Register::new(now.steady_ms);
+            self.claims.note_pause(now.steady_ms, gap_ms);
         }
-        for (node, rivals) in self.claims.tick(now.steady_ms, |node| self.watch.hears(now, node)) {
+        for (node, rivals) in self.claims.poll(&self.depot, now.steady_ms, |node| self.watch.hears(now, node))
+        {
             out.send(node, rivals);
         }
         let is_log_moving = self.chain.is_fresh(now) && !self.clock.has_stopped(now);

@@ -1,78 +1,119 @@
-//! Tells each node which of its peers claim to go on without it, so that no two go on without each other.
+//! Lets only one of two nodes go on without the other at a time.
 //!
-//! An approver judges nothing here. It only shows whichever of two claims reaches it second that there was a first.
-//! Nodes repeat their claims with their heartbeats, so it keeps them in memory, and only while it hears their nodes.
+//! Whichever claim comes first is granted, once its node has collected what the peer has left for it. Nodes repeat their
+//! claims, so an approver keeps them in memory, and only while it hears their nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::starts::StartId;
-use countersign_types::wire::health::{Claims, HealthMessage};
+use countersign_types::wire::health::{Claims, GRANT_MS, HealthMessage, Rivals};
 use countersign_types::{Millis, ProcessId};
 
-use crate::limits::SUSPECT_MS;
+use crate::depot::Depot;
 
 /// A late message of an earlier start must not take the place of the present one's.
 const STARTS_PER_NODE: usize = 2;
 
+#[derive(Default)]
+struct Held {
+    at_ms: Millis,
+    claims: Claims,
+    granted: BTreeSet<ProcessId>,
+}
+
 pub struct Register {
-    /// Each with when it came.
-    held: BTreeMap<(ProcessId, StartId), (Millis, Claims)>,
-    /// Until then it may not have heard of every claim.
-    silent_until_ms: Millis,
-    /// The nodes whose rivals have changed since they were told.
-    untold: BTreeSet<ProcessId>,
+    life: StartId,
+    held: BTreeMap<(ProcessId, StartId), Held>,
+    /// Until then a grant of its last start may hold.
+    grants_from_ms: Millis,
+    /// The nodes whose answers may have changed since they were told.
+    pub untold: BTreeSet<ProcessId>,
 }
 
 impl Register {
-    /// Also for an approver that has been paused.
-    pub fn new(now_ms: Millis) -> Self {
-        Self { held: BTreeMap::new(), silent_until_ms: now_ms + SUSPECT_MS, untold: BTreeSet::new() }
+    /// One that `is_new` has had no earlier start, or has lost its disk and so is the one approver that may fail.
+    pub fn new(life: StartId, is_new: bool, now_ms: Millis) -> Self {
+        let grants_from_ms = if is_new { 0 } else { now_ms + GRANT_MS };
+        Self { life, held: BTreeMap::new(), grants_from_ms, untold: BTreeSet::new() }
     }
 
     /// Returns the answer.
-    pub fn note(&mut self, node: ProcessId, claims: Claims, now_ms: Millis) -> Option<HealthMessage> {
-        let (key, none) = ((node, claims.start), Claims::default());
-        let before = self.held.get(&key).map_or(&none, |(_, before)| before);
-        if before.serial > claims.serial {
+    pub fn note(
+        &mut self,
+        node: ProcessId,
+        claims: Claims,
+        depot: &Depot,
+        now_ms: Millis,
+    ) -> Option<HealthMessage> {
+        let start = claims.start;
+        let held = self.held.entry((node, start)).or_default();
+        let before = &held.claims;
+        if (before.serial, before.sent_ms) > (claims.serial, claims.sent_ms) {
             return None;
         }
         let peers = before.peers.keys().chain(claims.peers.keys());
         self.untold.extend(peers.filter(|peer| before.peers.get(peer) != claims.peers.get(peer)));
-        let read = Some((claims.start, claims.serial));
-        self.held.insert(key, (now_ms, claims));
+        held.granted.retain(|peer| claims.peers.contains_key(peer));
+        (held.at_ms, held.claims) = (now_ms, claims);
         if self.starts(node).count() > STARTS_PER_NODE {
-            let others = self.starts(node).filter(|(_, it)| it.start != key.1);
-            self.held.remove(&(node, others.min_by_key(|(at_ms, _)| at_ms)?.1.start));
+            let others = self.starts(node).filter(|it| it.claims.start != start);
+            self.held.remove(&(node, others.min_by_key(|it| it.at_ms)?.claims.start));
         }
-        (now_ms >= self.silent_until_ms).then(|| self.rivals(node, read))
+        Some(self.answer(node, Some(start), depot, now_ms))
     }
 
-    fn starts(&self, node: ProcessId) -> impl Iterator<Item = &(Millis, Claims)> {
+    fn starts(&self, node: ProcessId) -> impl Iterator<Item = &Held> {
         self.held.range((node, 0)..=(node, StartId::MAX)).map(|(_, held)| held)
     }
 
-    fn rivals(&self, node: ProcessId, read: Option<(StartId, u64)>) -> HealthMessage {
-        let rivals =
-            self.held.iter().filter_map(|((rival, _), (_, it))| Some((*rival, *it.peers.get(&node)?)));
-        HealthMessage::Rivals { read, rivals: rivals.collect() }
+    /// Whether the node may be answering reads without the peer.
+    pub fn has_granted(&self, node: ProcessId, peer: ProcessId, now_ms: Millis) -> bool {
+        now_ms < self.grants_from_ms || self.starts(node).any(|it| it.granted.contains(&peer))
     }
 
-    /// Ends the claims of silent nodes. Returns what to tell those nodes, of the ones that it hears, whose rivals have changed.
-    pub fn tick(
+    fn answer(
         &mut self,
+        node: ProcessId,
+        start: Option<StartId>,
+        depot: &Depot,
+        now_ms: Millis,
+    ) -> HealthMessage {
+        let rivals =
+            self.held.iter().filter_map(|((rival, _), it)| Some((*rival, *it.claims.peers.get(&node)?)));
+        let mut answer = Rivals { life: self.life, rivals: rivals.collect(), ..Rivals::default() };
+        if let Some(Held { claims, granted, .. }) = start.and_then(|start| self.held.get_mut(&(node, start)))
+        {
+            let is_free = |peer: &&ProcessId| !answer.rivals.contains_key(peer) && !depot.holds(**peer, node);
+            granted.extend(claims.peers.keys().filter(is_free).filter(|_| now_ms >= self.grants_from_ms));
+            (answer.read, answer.granted) = (
+                Some((claims.start, claims.serial, claims.sent_ms.saturating_add(GRANT_MS * 3 / 4))),
+                granted.clone(),
+            );
+        }
+        HealthMessage::Rivals(answer.into())
+    }
+
+    /// It has heard no one for this long, which is no evidence against them.
+    pub fn note_pause(&mut self, now_ms: Millis, gap_ms: Millis) {
+        self.held.values_mut().for_each(|it| it.at_ms = now_ms.min(it.at_ms + gap_ms));
+    }
+
+    /// Ends the claims of silent nodes. Returns what to tell those nodes, of the ones that it hears, whose answers have changed.
+    pub fn poll(
+        &mut self,
+        depot: &Depot,
         now_ms: Millis,
         hears: impl Fn(ProcessId) -> bool,
     ) -> Vec<(ProcessId, HealthMessage)> {
-        let lapsed = self.held.extract_if(.., |_, (at_ms, _)| now_ms - *at_ms >= SUSPECT_MS);
-        self.untold.extend(lapsed.flat_map(|(_, (_, claims))| claims.peers.into_keys()));
-        let untold =
-            if now_ms >= self.silent_until_ms { std::mem::take(&mut self.untold) } else { <_>::default() };
-        let latest =
-            |node| self.starts(node).max_by_key(|(at_ms, _)| at_ms).map(|(_, it)| (it.start, it.serial));
-        untold
-            .into_iter()
-            .filter(|&node| hears(node))
-            .map(|node| (node, self.rivals(node, latest(node))))
-            .collect()
+        let lapsed = self.held.extract_if(.., |_, it| now_ms - it.at_ms >= GRANT_MS);
+        self.untold.extend(lapsed.flat_map(|(_, it)| it.claims.peers.into_keys()));
+        let untold = std::mem::take(&mut self.untold).into_iter().filter(|&node| hears(node));
+        untold.map(|node| (node, self.tell(node, depot, now_ms))).collect()
+    }
+
+    /// The answer to the last claims that the node has sent.
+    pub fn tell(&mut self, node: ProcessId, depot: &Depot, now_ms: Millis) -> HealthMessage {
+        let latest = self.starts(node).max_by_key(|it| it.at_ms).map(|it| it.claims.start);
+        self.answer(node, latest, depot, now_ms)
     }
 }

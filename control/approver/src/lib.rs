@@ -23,6 +23,7 @@ mod claims;
 mod clock;
 pub mod consensus;
 mod decisions;
+mod depot;
 mod destinations;
 mod draw;
 mod hearing;

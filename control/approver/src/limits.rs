@@ -79,6 +79,9 @@ pub const WORK: Rate = Rate { per_s: 250_000, burst: 500_000 };
 pub const SIGNATURE_US: u64 = 50;
 pub const BYTES_PER_US: u64 = 50;
 pub const SIGN_OF_LIFE_US: u64 = 50;
+/// For a message of parcels.
+pub const DEPOSITING_US: u64 = 10;
+pub const DEPOSITS_PER_US: u64 = 4;
 /// A full batch takes about 5 ms to judge.
 pub const JUDGED_BYTES_PER_US: u64 = 25;
 /// Taking one range back to an earlier head, and forward again.

@@ -9,10 +9,12 @@ use countersign_types::rate::Bucket;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Bytes, Message, Millis, ProcessId, codec};
 
 use crate::limits::{
-    BYTES_PER_US, JUDGED_BYTES_PER_US, RANGE_REVISITED_US, SIGN_OF_LIFE_US, SIGNATURE_US, WORK,
+    BYTES_PER_US, DEPOSITING_US, DEPOSITS_PER_US, JUDGED_BYTES_PER_US, RANGE_REVISITED_US, SIGN_OF_LIFE_US,
+    SIGNATURE_US, WORK,
 };
 
 /// Each sender has all, so that a busy process is never taken for a dead one, and no other traffic hides a batch.
@@ -22,6 +24,7 @@ enum Account {
     Batches,
     SignsOfLife,
     Hindsight,
+    Deposits,
 }
 
 #[derive(Default)]
@@ -30,6 +33,10 @@ pub struct Quota(BTreeMap<(ProcessId, Account), Bucket>);
 impl Quota {
     pub fn charge(&mut self, now_ms: Millis, from: ProcessId, message: &Message, map: &Map) -> Handled {
         let (account, cost_us) = match (message, work_us(message, map)) {
+            (Message::Health(HealthMessage::Deposit(parcels)), _) => {
+                let deposits: usize = parcels.iter().map(|it| 1 + it.value.deposits.len()).sum();
+                (Account::Deposits, DEPOSITING_US + deposits as u64 / DEPOSITS_PER_US)
+            }
             (_, None) => (Account::SignsOfLife, SIGN_OF_LIFE_US),
             (Message::Control(ControlMessage::Batch { .. }), Some(us)) => (Account::Batches, us),
             (_, Some(us)) => (Account::Work, us),

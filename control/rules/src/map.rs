@@ -315,6 +315,14 @@ impl Map {
         self.ranges.slot(id).is_some_and(Range::is_merged)
     }
 
+    /// Whether this copy is gone for good. A map from before it was added does not show that.
+    pub fn has_removed(&self, id: RangeId, copy: countersign_types::CopyId) -> bool {
+        let is_known = self.version(id).is_some_and(|it| countersign_types::CopyId::added_at(it) > copy);
+        (is_known && self.voters(id).iter().all(|seat| seat.copy != copy))
+            || self.is_merged(id)
+            || self.is_replaced(id)
+    }
+
     pub fn merges_open(&self) -> usize {
         self.ranges.index().joining.len()
     }

@@ -25,12 +25,13 @@ use crate::storage::blocks::LoggedBlocks;
 use crate::storage::kept::Keep;
 use crate::storage::locks::WithLocks;
 use crate::storage::record::{
-    self, BLOCKS_KEY, LogRecord, MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, PAGES_KEY, Record, START_KEY,
-    STARTS_KEY, SavedCopy, SavedNode, copy_key,
+    self, BLOCKS_KEY, LogRecord, MISSED_KEY, NODE_KEY, NOTEBOOK_KEY, OBJECTIONS_KEY, PAGES_KEY, Record,
+    START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
 };
 use crate::storage::records::Records;
 use crate::storage::versions::Versions;
 use crate::storage::wal::{self, SharedWal};
+use crate::trust::keeping;
 use crate::work::scheduler::Duty;
 
 pub struct Disks {
@@ -58,12 +59,14 @@ impl Node {
         let mut store: Box<dyn Store> = Box::new(WithLocks::open(store)?);
         let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
         let (mut pages, mut starts, mut objections, mut blocks) = (None, None, None, None);
+        let mut lines = None;
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
                 Some(value) if key == START_KEY => saved_start = Some(codec::decode(value)),
                 Some(value) if key == STARTS_KEY => starts = Some(codec::decode(value)),
                 Some(value) if key == OBJECTIONS_KEY => objections = Some(codec::decode(value)),
+                Some(value) if key == NOTEBOOK_KEY => lines = Some(codec::decode(value)),
                 Some(value) if key == MISSED_KEY => missed = Some(codec::decode(value)),
                 Some(value) if key == BLOCKS_KEY => blocks = Some(Bytes::copy_from_slice(value)),
                 Some(value) if key == PAGES_KEY => pages = Some(codec::decode(value)),
@@ -72,6 +75,7 @@ impl Node {
             true
         })?;
         let is_new = saved_node.is_none() && saved_copies.is_empty();
+        let mut lines: Vec<_> = lines.transpose()?.unwrap_or_default();
         let saved = saved_node.transpose()?.unwrap_or_default();
         // What follows a checkpoint that the store lacks cannot be replayed. No copy takes entries before its first.
         let shows_later_store = |record: &Result<Record, _>| match record {
@@ -85,6 +89,11 @@ impl Node {
             for (record, _) in wal::records(bytes) {
                 store_ends_at = store_ends_at.or(shows_later_store(&record).then_some(count));
                 count += 1;
+                match &record {
+                    Ok(Record::Notebook(all)) => lines.clone_from(all),
+                    Ok(Record::Lines(more)) => lines.extend_from_slice(more),
+                    _ => {}
+                }
                 records.extend(
                     last.replace(record).filter(|it| matches!(it, Ok(Record::Starts(_) | Record::Blocks(_)))),
                 );
@@ -238,6 +247,7 @@ impl Node {
             // No copy recovers before a checkpoint, since until then each start would find the damage again.
             node.executor.call_all(|replica, turn| replica.state.raft.request_save(&mut turn.out.raft));
         }
+        keeping::open(&mut node.executor, lines)?;
         let ranges = placement::all_ranges(&node.executor);
         placement::reconcile(&mut node.executor, &ranges);
         node.executor.fault.clone().map_or(Ok(node), |fault| Err(fault.into()))
@@ -281,7 +291,12 @@ impl Node {
                 self.executor.env.starts.objections = objections;
                 return Ok(());
             }
-            Record::Format3Stop { .. } | Record::Starts(_) | Record::Checkpointed(_) | Record::Blocks(_) => {
+            Record::Format3Stop { .. }
+            | Record::Starts(_)
+            | Record::Checkpointed(_)
+            | Record::Blocks(_)
+            | Record::Notebook(_)
+            | Record::Lines(_) => {
                 return Ok(());
             }
             Record::Accused { range, copy, index } => {

@@ -10,6 +10,8 @@ use countersign_types::disk::{Lsn, Queue, Store};
 use countersign_types::order::{Seat, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::health::Isolation;
+use countersign_types::wire::history::{Bond, Deposit};
+use countersign_types::wire::raft::Term;
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Span, Standing, Version};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -26,7 +28,9 @@ use crate::presence::Presence;
 use crate::storage::blocks::LoggedBlocks;
 use crate::storage::records::Records;
 use crate::storage::versions::Versions;
+use crate::trust::deposits::Depositor;
 use crate::trust::lapse::Lapse;
+use crate::trust::notebook::Notebook;
 use crate::trust::untold::Untold;
 use crate::work::budget::Budgets;
 
@@ -57,6 +61,8 @@ pub struct Local {
     pub records: RefCell<Records>,
     pub lapse: Lapse,
     pub untold: Untold,
+    pub depositor: Depositor,
+    pub notebook: Notebook,
 
     pub disk_full: bool,
     /// When it last was.
@@ -89,6 +95,16 @@ pub struct Local {
 }
 
 impl Env {
+    /// A liar must not use up a range's terms, nor take one copy where the others cannot follow. So a term may leap only
+    /// to a bound that the log's time raises for all, and far faster than small steps could add up to.
+    #[inline]
+    pub fn is_within_reach(&self, term: Term, own: Term) -> bool {
+        const STEP: Term = 64;
+        const TERMS_PER_MS: Term = 1 << 20;
+        term <= own.saturating_add(STEP)
+            || term <= self.chain.map().time_ms().saturating_mul(TERMS_PER_MS).clamp(1 << 40, Term::MAX / 2)
+    }
+
     pub fn new(chain: ChainClient, options: Options, seed: u64, clock: Now) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let (me, lapse) =
@@ -277,6 +293,19 @@ impl Environment for Env {
 
     fn is_out(&self, node: ProcessId) -> bool {
         self.peers.alone.is_out(node) || self.is_retired(node)
+    }
+
+    fn deposits_for(&self, node: ProcessId) -> bool {
+        self.peers.alone.is_out(node) && !self.chain.charter().has_given_up(node)
+    }
+
+    fn kept(&self, range: RangeId, node: ProcessId, bond: Bond) -> Option<Deposit> {
+        self.local.notebook.get(range, node, bond)
+    }
+
+    #[inline]
+    fn is_apart(&self) -> bool {
+        self.peers.alone.is_any_out() || !self.local.notebook.is_empty()
     }
 
     fn is_lost(&self, node: ProcessId) -> bool {

@@ -1,6 +1,6 @@
 //! Hands each message from another node to the copy that it is for, if the sender has any business there.
 
-use countersign_raft::{Environment, RaftMessage, Status, Term};
+use countersign_raft::{Environment, RaftMessage, Status};
 use countersign_types::order::{Order, Seat, Shape, Task};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::image::Piece;
@@ -105,7 +105,7 @@ fn deliver_usual(executor: &mut Executor, node: ProcessId, note: &Note<Usual>) -
         copy.raft.me().copy == note.to
             && is_member(copy, sender)
             && node != env.me
-            && is_within_reach(note.term, copy.raft.term(), env)
+            && env.is_within_reach(note.term, copy.raft.term())
             && services.outgoing.has_room_for(node, TURN_BYTES)
             && (is_promise(note) || is_admitted(env, copy, node))
     });
@@ -129,16 +129,6 @@ fn use_of(body: &Usual) -> Use {
 
 fn is_member(copy: &State, sender: Seat) -> bool {
     copy.raft.members().includes(sender)
-}
-
-/// A liar must not use up a range's terms, nor take one copy where the others cannot follow. So a term may leap only
-/// to a bound that the log's time raises for all, and far faster than small steps could add up to.
-#[inline]
-fn is_within_reach(term: Term, own: Term, env: &Env) -> bool {
-    const STEP: Term = 64;
-    const TERMS_PER_MS: Term = 1 << 20;
-    term <= own.saturating_add(STEP)
-        || term <= env.chain.map().time_ms().saturating_mul(TERMS_PER_MS).clamp(1 << 40, Term::MAX / 2)
 }
 
 /// Whether a promise can come of it. A node whose disk has hung goes on sending the others, and stays shut out.
@@ -195,7 +185,7 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, mut not
         placement::create_if_seated(executor, range, note.to);
     }
     let copy = executor.replicas.state(range).filter(|copy| copy.raft.me().copy == note.to);
-    if !is_within_reach(note.term, copy.map_or(0, |copy| copy.raft.term()), &executor.env) {
+    if !executor.env.is_within_reach(note.term, copy.map_or(0, |copy| copy.raft.term())) {
         // A liar may have taken the sender there. If its question or its answer were dropped, one of the two honest nodes
         // would go on without the other. So those count as if they were of an earlier term.
         match note.body {

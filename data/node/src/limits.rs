@@ -234,6 +234,15 @@ pub const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
 pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
 /// A node waits for no answer to its claims from an approver that has been silent for this long.
 pub const APPROVER_SILENT_MS: Millis = 5 * HEARTBEAT_MS / 2;
+/// Messages of parcels to each approver. All members share the rate, and each node has the burst.
+pub const DEPOSITS: Rate = Rate { per_s: 24_000, burst: 64 };
+/// For each peer. They hold a deposit for each of a thousand ranges.
+pub const PARCELS_IN_FLIGHT: usize = 32;
+/// The page is written anew once it has grown by this much.
+pub const JOTTED_BYTES: usize = 1 << 20;
+/// A peer may leave deposits for so many ranges that the map has yet to give this node. They are kept for so many heartbeats.
+pub const SPARE_LINES: usize = 16_384;
+pub const IDLE_LINE_REVIEWS: u32 = 120;
 /// One of them is honest. A liar alone could have every node probe every other, or shield a stalled node.
 pub const ENOUGH_APPROVERS: usize = 2;
 /// Bounds on how long a node goes without hearing from the cluster, before it takes itself for cut off.

@@ -38,6 +38,7 @@ use crate::storage::age::DiskAge;
 use crate::storage::blocks;
 use crate::strays::{self, Strays};
 use crate::trust::pardons::{Owing, Pardons};
+use crate::trust::{depositing, keeping};
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
@@ -136,6 +137,12 @@ impl Machine for Node {
             (Role::Node, Message::Health(HealthMessage::DisputeEnded(dispute))) => {
                 self.strays.handle_end(&mut self.executor, from.id, &dispute)
             }
+            (Role::Approver, Message::Health(HealthMessage::Deposited(ids))) => {
+                env.local.depositor.note_receipts(from.id, &ids)
+            }
+            (Role::Approver, Message::Health(HealthMessage::Parcels(parcels))) => {
+                keeping::collect(&mut self.executor, from.id, parcels)
+            }
             (_, Message::Health(message)) => self.handle_health(from, message),
             (_, Message::Chain(message)) => {
                 env.chain.handle_message(now, from, message, &mut services.outgoing.out);
@@ -231,6 +238,7 @@ impl Machine for Node {
         let executor = &mut self.executor;
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();
+        depositing::flush(executor);
         executor.run(Duty::Apply, |env| env.budgets.allows(Class::Apply) || env.budgets.allows(Class::Check));
         self.finish_tasks()?;
 
@@ -238,12 +246,14 @@ impl Machine for Node {
         self.server.serve_backlog(executor);
         self.feed.flush(executor);
         upkeep::start_walks(executor);
+        depositing::flush(executor);
         executor.flush_entries();
         executor.services.wal.submit(now.steady_ms);
         executor.trim_logs();
         upkeep::checkpoint(executor, &self.age)?;
 
         restart::flush_starts(executor);
+        keeping::flush_page(executor)?;
         let Executor { env, services, fault, .. } = executor;
         services.wal.submit(now.steady_ms);
         env.local.sync_waiting_since = services.wal.waiting_since;

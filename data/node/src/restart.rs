@@ -13,8 +13,13 @@ use crate::limits::*;
 use crate::liveness::starts::{Finding, Objections, SavedStarts};
 use crate::permit::Loss;
 use crate::storage::record::Record;
+use crate::trust::keeping;
 
-pub fn flush_starts(Executor { env, services, .. }: &mut Executor) {
+pub fn flush_starts(executor: &mut Executor) {
+    if executor.env.starts.is_due(executor.services.wal.synced) {
+        keeping::log_all(executor);
+    }
+    let Executor { env, services, .. } = executor;
     let (wal, sent) = (&mut services.wal, &mut services.outgoing.out);
     let synced = wal.synced;
     let log = |saved: &SavedStarts, objections: Option<&Objections>| {

@@ -20,7 +20,8 @@ use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{
-    MISSED_KEY, NODE_KEY, OBJECTIONS_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key,
+    MISSED_KEY, NODE_KEY, NOTEBOOK_KEY, OBJECTIONS_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode,
+    copy_key,
 };
 use crate::transactions::drain::Drain;
 use crate::transfer::intake::Lane;
@@ -266,6 +267,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     services.pages.save(replicas.all().flat_map(|it| &it.state.summary.sessions.pages), &mut *services.store);
     services.store.write(Space::Meta, STARTS_KEY, Some(&codec::encode(&env.starts.saved)));
     services.store.write(Space::Meta, OBJECTIONS_KEY, Some(&codec::encode(&env.starts.objections)));
+    services.store.write(Space::Meta, NOTEBOOK_KEY, Some(&codec::encode(&env.local.notebook.lines())));
     env.local.blocks.save(&mut env.chain, &mut *services.store);
     env.local.records.get_mut().save(env.local.beats.pulse.as_ref(), &mut *services.store);
     env.local.versions.save(&mut *services.store);

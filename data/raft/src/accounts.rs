@@ -4,23 +4,23 @@
 //! deny what it has acknowledged. So a copy backs no answer, by confirming, committing or offering an entry, until it has
 //! *passed* the entry. For that, every other voter must be accounted for, in one of three ways:
 //!
-//! - It has *promised* the same log, hash and all. Followers promise each other directly, and an acknowledgment is a
+//! - It has synced and *promised* the same log, hash and all. Followers promise each other directly, and an acknowledgment is a
 //!   promise to the leader. A follower needs no promise from its leader, the only copy that gets its confirmations.
 //! - It has *noted* the position without the entries. A copy asks for that when a promise is late, so a voter that lags
 //!   costs a round trip and stops nothing.
-//! - It is *out*: this node has found it silent for itself. It is told what it has missed when it returns.
+//! - It is *out*: this node has found it silent for itself. Approvers hold a *deposit* in place of its note, and it is told what it has missed when it returns.
 //!
 //! A copy never drops what it has passed. It drops what it has promised only when the other releases it, by saying in a
 //! later term how far it has passed. What another copy has passed, or asked it to note, is a *debt*: while its log lacks
 //! one, it passes nothing and answers no read. It applies only entries that the creditor has *shown* to be its own, by
 //! their hash. What is applied cannot be taken back, and a split, a merge or a move would carry it out of the debt's reach.
 //!
-//! All of this is in memory. After a start a copy *meets* each other copy, by the same question that asks for a note.
+//! The owner keeps what the log lacks of this through a restart. After a start a copy *meets* each other copy, by the same question that asks for a note.
 //! Until then it passes nothing without that copy, and drops none of its log, any of which it may have passed. If the other has
 //! noted more for it than its disk still has, it *recalls* that as a debt of its own.
 //!
-//! So two honest copies back one history, unless both have restarted or been found silent since they last heard from each
-//! other. With no liar, none of this stops an election: a follower promises only what its leader's disk has, and a copy passes or asks
+//! So two honest copies back one history, whichever of them fails when.
+//! With no liar, none of this stops an election: a follower promises only what its leader's disk has, and a copy passes or asks
 //! for only what a quorum has synced, so every debt is in every later leader's log.
 
 use countersign_types::order::Seat;
@@ -68,6 +68,22 @@ pub(crate) struct Odds {
     pub is_proved: bool,
 }
 
+/// What stands in for the other copy's answers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Apart {
+    /// It is out, and may return.
+    pub is_awaited: bool,
+    /// How far this copy has made deposits for it in this term, and how far approvers hold them.
+    pub depositing: Index,
+    pub deposited: Index,
+    /// The latest deposit, while that does not show that this copy has passed an entry of its term.
+    pub opening: Option<Link>,
+    /// The latest debt that the owner has handed in, and how far its creditor had passed.
+    pub taken: (Position, Position),
+    /// What an earlier start had deposited for it, until the two meet.
+    pub claim: Option<Link>,
+}
+
 /// All that a copy keeps about one other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Account {
@@ -92,7 +108,7 @@ pub(crate) struct Account {
     /// How far it has done so in any term.
     pub best_credit: Index,
     /// Its first and its latest promise of entries that have yet to come here.
-    early: Option<Box<[(Link, bool); 2]>>,
+    early: Option<Box<[Link; 2]>>,
     /// How far this copy has promised it the log, and has not been released.
     pub promised: Index,
     /// How far this copy may have passed or promised before it restarted.
@@ -114,6 +130,7 @@ pub(crate) struct Account {
     pub untold: Index,
     /// It has said that it went on without the entry at this index, or 0.
     pub overruled: Index,
+    pub apart: Option<Box<Apart>>,
     pub debt: Option<Box<Debt>>,
     pub question: Option<Box<Question>>,
 }
@@ -184,6 +201,7 @@ impl Account {
             witness: None,
             untold: 0,
             overruled: 0,
+            apart: None,
             debt: None,
             question: None,
         }
@@ -204,13 +222,13 @@ impl Account {
 
     /// Takes a promise of the present term.
     #[inline]
-    pub fn take_promise(&mut self, link: Link, is_synced: bool, log: &Log) {
+    pub fn take_promise(&mut self, link: Link, log: &Log) {
         if link.at.index > log.last().index {
             // The first is kept too, or a copy that is always a step behind would reach none.
-            self.early.get_or_insert_with(|| Box::new([(link, is_synced); 2]))[1] = (link, is_synced);
+            self.early.get_or_insert_with(|| Box::new([link; 2]))[1] = link;
         } else if log.holds_link(&link) {
             self.raise_credit(link.at.index);
-            self.synced = self.synced.max(if is_synced { link.at.index } else { 0 });
+            self.synced = self.synced.max(link.at.index);
         }
     }
 
@@ -225,13 +243,18 @@ impl Account {
     /// Its promises and notes so far no longer count.
     pub fn void_credit(&mut self) {
         (self.credit, self.synced, self.early) = (0, 0, None);
+        self.void_deposits();
+    }
+
+    fn void_deposits(&mut self) {
+        self.apart.iter_mut().for_each(|it| (it.depositing, it.deposited) = (0, 0));
     }
 
     /// Compares what it has said with a log that may have grown since.
     #[inline]
     pub fn catch_up(&mut self, passed: Position, commit: Index, log: &Log) {
-        if let Some(early) = self.early.take_if(|early| early[0].0.at.index <= log.last().index) {
-            early.into_iter().for_each(|(link, is_synced)| self.take_promise(link, is_synced, log));
+        if let Some(early) = self.early.take_if(|early| early[0].at.index <= log.last().index) {
+            early.into_iter().for_each(|link| self.take_promise(link, log));
         }
         if let Some(link) = self.witness.take_if(|link| link.at.index <= commit || log.holds_link(link)) {
             self.shown = self.shown.max(link.at.index);
@@ -323,6 +346,11 @@ impl Account {
         first.or_else(|| self.recalled.as_deref().filter(|link| !log.includes(link)))
     }
 
+    #[inline]
+    pub fn earlier_claim(&self) -> Option<Link> {
+        self.apart.as_ref().filter(|_| !self.is_met)?.claim
+    }
+
     /// All the entries that it has named and that this copy must keep.
     fn claimed(&self) -> impl Iterator<Item = Link> {
         self.debt.iter().flat_map(|debt| [debt.link, debt.passed]).chain(self.recalled.as_deref().copied())
@@ -339,7 +367,8 @@ impl Account {
         };
         let debt =
             self.claimed().filter(|link| log.holds_link(link)).fold(0, |most, it| most.max(it.at.index));
-        debt.max(self.promised.max(if self.is_excused { 0 } else { self.doubt }).min(standing))
+        let is_given_up = self.is_excused && !self.apart.as_ref().is_some_and(|it| it.is_awaited);
+        debt.max(self.promised.max(if is_given_up { 0 } else { self.doubt }).min(standing))
     }
 }
 
@@ -445,7 +474,10 @@ impl Accounts {
         }
         // A later link of its own log would not stand for one that the log lacks.
         let recalled = account.recalled.as_deref().copied();
-        let relied_on = [applied, entrusted, recalled].into_iter().flatten().max_by_key(|link| link.at);
+        let relied_on = [applied, entrusted, recalled, account.earlier_claim()]
+            .into_iter()
+            .flatten()
+            .max_by_key(|link| link.at);
         Claim {
             passed: self.passed,
             asked,
@@ -459,7 +491,12 @@ impl Accounts {
     pub fn enter_term(&mut self) {
         (self.asked, self.leader, self.matched, self.awaited, self.would_drop) = (0, None, 0, None, None);
         (self.dropped_to, self.leader_commit, self.early) = (None, 0, 0);
-        self.others.iter_mut().for_each(Account::void_credit);
+        for account in &mut self.others {
+            account.void_credit();
+            // A creditor may claim less in the new term.
+            let question = account.question.as_deref_mut().filter(|it| it.unanswered_since.is_none());
+            question.filter(|_| account.debt.is_some()).into_iter().for_each(|it| it.asked_at = 0);
+        }
     }
 
     /// The log has dropped its entries after `index`.
@@ -481,6 +518,7 @@ impl Accounts {
             .chain(of_others)
             .for_each(|it| *it = index.min(*it));
         self.others.iter_mut().for_each(|account| account.overruled = 0);
+        self.others.iter_mut().for_each(Account::void_deposits);
         (self.awaited, self.would_drop, self.early) = (None, None, 0);
     }
 }

@@ -1,6 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
+use countersign_types::wire::history::{Bond, Deposit};
 use countersign_types::wire::raft::{Index, Link, Memory, RaftMessage, Slice, SliceView, Term};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
@@ -30,6 +31,21 @@ pub trait Environment {
     /// For a node that is out: whether approvers have lost it too, or operators have retired it.
     fn is_lost(&self, node: ProcessId) -> bool {
         self.is_out(node)
+    }
+
+    /// Whether `node` is out and may return, so that approvers must hold for it whatever is backed without it.
+    fn deposits_for(&self, _node: ProcessId) -> bool {
+        false
+    }
+
+    /// What binds the range's copy toward `node` from outside its memory: a deposit, or a word of an earlier start.
+    fn kept(&self, _range: RangeId, _node: ProcessId, _bond: Bond) -> Option<Deposit> {
+        None
+    }
+
+    /// False only if those two give nothing for any node.
+    fn is_apart(&self) -> bool {
+        false
     }
 
     /// Whether a leader sends [`RaftMessage::Early`]. That saves a write one sync's time, for a message more to each follower.
@@ -105,6 +121,8 @@ pub enum Output {
     },
     /// Call [`crate::Raft::synced`] with these, once the log so far is on disk.
     Sync(Term, Link),
+    /// Have approvers hold this for that node, and then call [`crate::Raft::deposited`].
+    Deposit(ProcessId, Box<Deposit>),
     /// This node is slow to answer, so find out whether it is there.
     Probe(ProcessId),
     /// This voter's node may answer pings, but its copy has long answered no question. The range waits until it is out.

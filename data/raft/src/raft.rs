@@ -1,5 +1,6 @@
 //! One copy's roles, and what takes it from one to another.
 
+mod deposits;
 mod elections;
 mod following;
 mod images;

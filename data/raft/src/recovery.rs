@@ -56,6 +56,8 @@ impl Default for Phase {
 pub(crate) struct Adopted {
     pub term: Term,
     pub leader: Option<Seat>,
+    /// Operators have given up what a quorum's disks have lost.
+    pub is_written_off: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -173,7 +175,7 @@ impl Recovery {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
             out.extend((trust == Trust::Decided || is_written_off).then_some(Output::RecoveredAlone));
-            return Some(self.adopt(state, answers, env));
+            return Some(Adopted { is_written_off, ..self.adopt(state, answers, env) });
         }
 
         if env.now() >= *ask_at {
@@ -210,7 +212,7 @@ impl Recovery {
         };
         let term = answers.iter().map(|answer| answer.term).fold(state.term, Term::max);
         let leader = answers.iter().find(|answer| answer.status.leads && answer.term == term);
-        Adopted { term, leader: leader.map(|answer| answer.from) }
+        Adopted { term, leader: leader.map(|answer| answer.from), is_written_off: false }
     }
 
     /// Ends recovery if the log is now good enough.

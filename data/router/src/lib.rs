@@ -25,6 +25,7 @@
 //! or the range has confirmed that it is cancelled (`cancel`).
 
 mod across;
+mod approvers;
 mod batches;
 mod cancel;
 mod cuts;

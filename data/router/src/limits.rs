@@ -116,6 +116,10 @@ pub const COMPLAINT_TICKS: u32 = ticks(COMPLAINT_MS);
 pub const COMPLAINTS: Rate = Rate { per_s: 128, burst: 128 };
 
 pub const REPORT_TICKS: u32 = ticks(HEARTBEAT_MS);
+/// An approver that has been quiet for the first of these is asked as often as the second, and is away after the third.
+pub const APPROVER_QUIET_TICKS: u32 = ticks(300);
+pub const ASK_APPROVER_TICKS: u32 = ticks(100);
+pub const APPROVER_AWAY_TICKS: u32 = ticks(700);
 /// A range that has failed requests for this long is reported. One client's second failure in a row is enough,
 /// and operators see it within 10 s.
 pub const OUTAGE_AFTER_MS: Millis = 2 * DEADLINE_MS;

@@ -19,6 +19,7 @@ use countersign_types::{
     Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, sessions,
 };
 
+use crate::approvers::Approvers;
 use crate::cuts::CutMail;
 use crate::floor::Floor;
 use crate::leaders::Leaders;
@@ -100,6 +101,7 @@ pub struct Router {
     pub(crate) stands_aside: bool,
     /// Each approver's latest estimate.
     key_counts: BTreeMap<ProcessId, u64>,
+    approvers: Approvers,
     pub(crate) ticks: u32,
     /// A tag without a result shares the next one, which is copied only as it is collected.
     done: VecDeque<(u64, Option<Result<EncodedReply, Failure>>)>,
@@ -151,6 +153,7 @@ impl Router {
             serving: None,
             stands_aside: false,
             key_counts: BTreeMap::new(),
+            approvers: Approvers::default(),
             ticks: 0,
             done: VecDeque::new(),
             cut_mail: CutMail::default(),
@@ -448,7 +451,10 @@ impl Machine for Router {
                 }
                 self.handle_lease(now, from.id, lease)
             }
-            Message::Health(HealthMessage::KeyCount(keys)) => _ = self.key_counts.insert(from.id, keys),
+            Message::Health(HealthMessage::KeyCount(keys)) => {
+                self.approvers.hear(from.id);
+                self.key_counts.insert(from.id, keys);
+            }
             _ => {}
         }
     }
@@ -490,6 +496,10 @@ impl Machine for Router {
         }
         self.retry(now);
         self.report(now, out);
+        let charter = self.chain.charter();
+        if self.chain.followed().is_some() && charter.role(self.chain.identity().id) == Some(Role::Router) {
+            self.approvers.tick(charter, out);
+        }
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {

@@ -13,6 +13,6 @@ it had just started. Those that had recovered went on voting, however old the sn
 Every process that still runs has the same memory and disk in both, and gets the same messages. The second run is one failed node, and must serve. So the first serves too, without the write.
 Only a third party to every write could tell them apart, which is a majority of three in three. The same holds for an older snapshot for as long as no approver answers, since ranges must serve without approvers.
 So a resumed process can also win an election in the half second before its first heartbeat is answered.
-`known_issue_a_machine_that_is_put_back_with_its_memory_is_not_believed` stays.
+[Deposits](../../decisions/deposits.md) have since made the approvers that third party. `known_issue_a_machine_that_is_put_back_with_its_memory_is_not_believed` stays, for a write that is made while they are away.
 
 **Cost.** An old disk whose copies had already recovered asks its voters once more.

@@ -14,6 +14,6 @@ That takes a liar, a move and a failed link between two honest nodes, so it is n
 | The third voter notes nothing that conflicts with its debts | It cannot tell, while its log is empty |
 | A learner's manifest counts for nothing | Two voters that need images would wait for operators |
 
-**Left.** A voter that has been lost for that long, beside a liar, is a second failed copy.
+That left a voter that approvers have lost. A learner now makes [deposits](../../decisions/deposits.md) for it as a voter does.
 
 **Test.** Those two seeds, and the planted bug `learner-goes-on-alone`.

@@ -57,6 +57,7 @@ impl Image {
 struct State {
     image: Image,
     page: Option<Progress>,
+    jottings: Vec<u8>,
     has_lost_power: bool,
     reading: store::Reading,
     checkpoint_bytes: usize,
@@ -143,7 +144,7 @@ impl MemoryDisk {
     /// The machine restarts, which clears its page. The process must be down.
     pub fn reboot(&self) {
         let mut state = self.state();
-        (state.page, state.has_lost_power) = (None, true);
+        (state.page, state.jottings, state.has_lost_power) = (None, Vec::new(), true);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

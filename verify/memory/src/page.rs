@@ -14,4 +14,18 @@ impl RunPage for MemoryPage {
         self.0.state().page = Some(progress);
         Ok(())
     }
+
+    fn jottings(&self) -> Vec<u8> {
+        self.0.state().jottings.clone()
+    }
+
+    fn jot(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.0.state().jottings.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn jot_anew(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.0.state().jottings = bytes.to_vec();
+        Ok(())
+    }
 }

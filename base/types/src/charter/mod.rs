@@ -279,6 +279,11 @@ impl Charter {
         self.member(id).filter(|m| m.standing != Standing::Retired).map(|m| m.role)
     }
 
+    /// Whether operators have retired the member, or revoked its key.
+    pub fn has_given_up(&self, id: ProcessId) -> bool {
+        self.member(id).is_some_and(|member| self.role(id).is_none() || member.key.is_void())
+    }
+
     /// Every member that is not retired.
     pub fn serving(&self) -> impl Iterator<Item = (ProcessId, &Member)> {
         (0..=u16::MAX).map(ProcessId).zip(&self.members).filter(|(_, m)| m.standing != Standing::Retired)

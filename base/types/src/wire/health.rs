@@ -1,9 +1,10 @@
 //! Liveness: between pairs of processes, and from nodes and routers to approvers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::history::{Parcel, ParcelId};
 use super::roll::Running;
 use super::routers::RouterReport;
 use crate::block::Head;
@@ -17,6 +18,10 @@ use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed, Span};
 
 /// How often a node sends each approver a [`Heartbeat`].
 pub const HEARTBEAT_MS: Millis = 500;
+/// How long an approver keeps a claim that is not repeated.
+pub const GRANT_MS: Millis = 5 * HEARTBEAT_MS / 2;
+/// The most deposits in one message. Each parcel counts as one more.
+pub const MESSAGE_DEPOSITS: usize = 512;
 /// How often a router repeats [`HealthMessage::Unreached`].
 pub const COMPLAINT_MS: Millis = 500;
 /// A [`Lease`] covers the reads that begin within this time of the router's asking for it.
@@ -126,12 +131,35 @@ pub enum HealthMessage {
     Running(Running),
     /// From a node to approvers, when they change and as often as heartbeats.
     Claims(Claims),
-    /// An approver's answer: the peers that claim the node, as of the start and the serial that it had `read` last.
-    /// It also says that unasked when they change.
-    Rivals {
-        read: Option<(StartId, u64)>,
-        rivals: BTreeMap<ProcessId, Need>,
-    },
+    /// An approver's answer. It also says that unasked when it changes.
+    Rivals(Box<Rivals>),
+    /// From a node that has claims, to an approver that it does not hear.
+    AskRivals,
+    /// From a node to approvers.
+    Deposit(Vec<Signed<Parcel>>),
+    /// The approver holds these, and nothing that their peers have left for the node.
+    Deposited(Vec<ParcelId>),
+    /// Some of what an approver holds for the node, each under a number of its own.
+    Parcels(Vec<(u64, Signed<Parcel>)>),
+    /// The node's disk has what it needs of those.
+    Collected(Vec<u64>),
+    /// From a router to an approver that has been quiet, for a [`HealthMessage::KeyCount`].
+    AskKeyCount,
+    /// From a router to nodes, as often as heartbeats: the approvers that do not answer it, if there are any.
+    Unanswering(Vec<ProcessId>),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rivals {
+    /// The approver's own start.
+    pub life: StartId,
+    /// The start and the serial of the [`Claims`] that it had read last, and the time through which it keeps them. That is by
+    /// the node's clock, if the two clocks' rates are within a quarter of each other.
+    pub read: Option<(StartId, u64, Millis)>,
+    /// The peers that claim the node.
+    pub rivals: BTreeMap<ProcessId, Need>,
+    /// Until then it takes no deposit for the node from these peers. Nor does it hold any.
+    pub granted: BTreeSet<ProcessId>,
 }
 
 /// The peers that a node goes on without, or is about to.
@@ -140,12 +168,15 @@ pub struct Claims {
     pub start: StartId,
     /// Counts that start's changes.
     pub serial: u64,
+    /// By the node's steady clock.
+    pub sent_ms: Millis,
     pub peers: BTreeMap<ProcessId, Need>,
 }
 
-/// Whether the claimant hears a quorum of any range that it shares with the peer.
+/// Of the ranges that it shares with the peer, those in which the claimant would have a quorum without all its rivals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Need {
+    All,
     Some,
     None,
 }

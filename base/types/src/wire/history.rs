@@ -3,13 +3,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::raft::{Index, Link, Position};
+use super::raft::{Index, Link, Position, Term};
+use crate::starts::StartId;
+use crate::{CopyId, ProcessId, RangeId, Signable};
 
-/// The sender holds the log through `link`, and drops none of it unless the receiver releases it.
+/// The sender's disk holds the log through `link`, and drops none of it unless the receiver releases it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise {
     pub link: Link,
-    pub is_synced: bool,
 }
 
 /// How far the sender may back answers. The receiver backs no other history from then on.
@@ -52,4 +53,50 @@ pub struct Answer {
     pub waived: Option<Link>,
     /// The entry nearest to [`Ask::to_witness`] among those that the sender has passed and still holds.
     pub witness: Link,
+}
+
+/// How far one copy may back answers, for another that it cannot ask. It binds that copy as a [`Claim`] would.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub range: RangeId,
+    pub from: CopyId,
+    pub to: CopyId,
+    pub term: Term,
+    pub passed: Link,
+    /// No less than that.
+    pub link: Link,
+}
+
+impl Deposit {
+    /// Of two between the same nodes in one range, the greater stands for both.
+    pub fn rank(&self) -> (CopyId, CopyId, Position, Position) {
+        (self.to, self.from, self.link.at, self.passed.at)
+    }
+}
+
+/// How a copy is bound to another's [`Deposit`], or to what it keeps of its own words in that form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bond {
+    /// A quorum has synced those entries.
+    Debt,
+    /// It made this deposit itself, which the other may have yet to collect when the two meet.
+    Claim,
+}
+
+/// An approver keeps a whole parcel for as long as any deposit in it is the latest.
+pub const PARCEL_DEPOSITS: usize = 32;
+
+/// What a node leaves with the approvers for one peer. It is signed, or one approver could stop any range with a false debt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    pub peer: ProcessId,
+    pub id: ParcelId,
+    pub deposits: Vec<Deposit>,
+}
+
+/// Counts one start's parcels.
+pub type ParcelId = (StartId, u64);
+
+impl Signable for Parcel {
+    const PURPOSE: &'static str = "parcel";
 }

@@ -177,6 +177,13 @@ kinds! {
 
     Health::Claims:       NODE        => APPROVER,    SMALL;
     Health::Rivals:       APPROVER    => NODE,        SMALL;
+    Health::AskRivals:    NODE        => APPROVER,    SMALL;
+    Health::Deposit:      NODE        => APPROVER,    MEDIUM;
+    Health::Deposited:    APPROVER    => NODE,        SMALL;
+    Health::Parcels:      APPROVER    => NODE,        MEDIUM;
+    Health::Collected:    NODE        => APPROVER,    SMALL;
+    Health::AskKeyCount:  &[Router]   => APPROVER,    SMALL;
+    Health::Unanswering:  &[Router]   => NODE,        SMALL;
 }
 
 impl MessageKind {

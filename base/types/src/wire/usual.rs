@@ -49,11 +49,9 @@ impl<'a> Note<Usual<'a>> {
             Usual::Append(slice) => to.bytes([RAFT, APPEND]).slice(slice),
             Usual::Early(slice) => to.bytes([RAFT, EARLY]).slice(slice),
             Usual::Appended(appended) => to.bytes([RAFT, APPENDED]).appended(appended),
-            &Usual::Promise(Promise { link: Link { at, hash }, is_synced }) => to
-                .bytes([RAFT, PROMISE])
-                .numbers([at.term, at.index])
-                .string(&hash.0)
-                .bytes([is_synced.into()]),
+            &Usual::Promise(Promise { link: Link { at, hash } }) => {
+                to.bytes([RAFT, PROMISE]).numbers([at.term, at.index]).string(&hash.0)
+            }
             Usual::Matched(Matched { after, through, appended, confirmations }) => {
                 to.bytes([MATCHED]).numbers([*after, *through]).bytes([appended.is_some().into()]);
                 appended.iter().fold(to, Writer::appended).string(confirmations)
@@ -74,7 +72,7 @@ impl<'a> Reader<'a> {
                 APPENDED => Usual::Appended(self.appended()?),
                 PROMISE => {
                     let link = Link { at: self.position()?, hash: self.hash()? };
-                    Usual::Promise(Promise { link, is_synced: self.flag()? })
+                    Usual::Promise(Promise { link })
                 }
                 _ => return None,
             },
@@ -199,7 +197,7 @@ mod tests {
             Body::Raft(Append(slice.clone())),
             Body::Raft(Early(slice)),
             Body::Raft(RaftMessage::Appended(appended)),
-            Body::Raft(RaftMessage::Promise(Promise { link: Link { at, hash }, is_synced: flag })),
+            Body::Raft(RaftMessage::Promise(Promise { link: Link { at, hash } })),
             Body::Matched(matched(None)),
             Body::Matched(matched(Some(appended))),
         ]

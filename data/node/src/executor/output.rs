@@ -49,6 +49,9 @@ impl Executor {
             env.local.unsynced_bytes = books.logged_at - services.wal.synced;
             actions.duties.insert(Duty::Save);
         }
+        if actions.raft.iter().any(gives_word) {
+            state.raft.unsaved(|peer, bond, deposit| env.local.notebook.jot((peer, bond, deposit)));
+        }
         // It confirms only what it has passed, all of which is on its disk.
         let mut matched = checker.news(state, env);
         let is_synced = books.logged_at <= services.wal.synced;
@@ -158,6 +161,12 @@ impl Executor {
     }
 }
 
+/// Whether another copy may pass entries on the strength of this, though no disk here has them.
+#[inline]
+fn gives_word(output: &Output) -> bool {
+    matches!(output, Output::Send { message: RaftMessage::Answer(_), .. })
+}
+
 impl Services {
     #[inline]
     fn send(&mut self, to: ProcessId, note: &Note, must_wait: bool) {
@@ -205,6 +214,7 @@ fn carry_out_actions(
             Output::Sync(term, link) => {
                 books.awaits_sync = services.wal.hold_written(range, me.copy, (term, link))
             }
+            Output::Deposit(node, deposit) => env.local.depositor.add(node, *deposit),
             Output::Probe(node) => env.peers.probe(node),
             Output::Unanswered(node) => env.peers.alone.note_unanswered(node, now),
             Output::Suspect(node) => env.peers.suspect(node),

@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use countersign_types::machine::TICK_MS;
-use countersign_types::wire::health::{Fitness, LEASE_MEMORY_MS, Listing, Word};
+use countersign_types::wire::health::{Fitness, LEASE_MEMORY_MS, Listing, Need, Word};
 use countersign_types::{Millis, ProcessId};
 
 use super::claims::Claims;
@@ -97,8 +97,6 @@ pub struct Alone {
     failed_at: Millis,
     /// The peers that have answered since then.
     met: BTreeSet<ProcessId>,
-    /// The peers of the copies that it started with, until each answers. `None` before the first tick.
-    pub unmet: Option<BTreeSet<ProcessId>>,
     /// How often any node or approver has answered.
     answers: u64,
     /// The last few peers to have done so.
@@ -120,6 +118,16 @@ impl Alone {
         self.out.get(usize::from(node.0)) == Some(&true)
     }
 
+    #[inline]
+    pub fn is_any_out(&self) -> bool {
+        !self.out.is_empty()
+    }
+
+    /// The peers that are out, or about to be.
+    pub fn leaving(&self) -> impl Iterator<Item = ProcessId> {
+        self.pairs.iter().filter(|(_, it)| it.listed_since.is_some()).map(|(&node, _)| node)
+    }
+
     /// Whether the peer has said that it goes on without this node.
     pub fn is_left_out_by(&self, node: ProcessId) -> bool {
         self.pairs.get(&node).is_some_and(|pair| pair.word.has_left_you_out)
@@ -137,7 +145,21 @@ impl Alone {
         // It has failed if no node or approver answers it, and must not stop the reads of a router that still hears it.
         let has_failed = !self.claims.hears_approvers() && now - self.company_at >= APPROVER_SILENT_MS;
         let told = |listing| if has_failed && listing == Listing::Behind { Listing::Out } else { listing };
-        listed.map(|(node, (listing, for_ms))| (node, told(listing), for_ms)).collect()
+        let tell = |(node, (listing, for_ms))| match self.is_out(node) {
+            // The peer may be writing without this node.
+            true if !self.claims.is_granted_for_a_lease(node, now) => (node, Listing::Unsettled, 0),
+            _ => (node, told(listing), for_ms),
+        };
+        listed.map(tell).collect()
+    }
+
+    /// What it has answered while a grant had lapsed may have been old. To be called before anything can renew one.
+    pub fn note_lapses(&mut self, now: Millis) {
+        for (&node, pair) in self.pairs.iter_mut().filter(|(_, it)| it.is_out) {
+            if !self.claims.is_granted_for_a_lease(node, now) {
+                pair.changed_at = Some(now);
+            }
+        }
     }
 
     /// The peers to ping soon. One lost ping must not put a peer out, so these are the ones that are about to be. A few
@@ -194,7 +216,6 @@ impl Alone {
         self.pairs.values_mut().for_each(|pair| pair.has_company = true);
         self.company_at = now;
         self.met.insert(node);
-        self.unmet.iter_mut().for_each(|unmet| _ = unmet.remove(&node));
         self.answerers.retain(|&other| other != node);
         self.answerers.push_front(node);
         self.answerers.truncate(CONTROL_PINGS);
@@ -245,31 +266,27 @@ impl Alone {
             pair.ignores_until.take_if(|until| now >= *until);
             let ignores =
                 pair.ignores_until.is_some() && (pair.is_out || me < node || !pair.word.is_leaving_you);
-            // Its copies have forgotten what they noted for the peer before this start, and only that peer can remind them.
-            let may_have_forgotten =
-                self.unmet.as_ref().is_some_and(|it| it.contains(&node)) && approvers_hear(node);
             // Of two nodes that are both slow, each waits for the other.
-            let sits_out =
-                (pair.word.fitness == Fitness::Slow || ignores) && !may_be_out_there && !may_have_forgotten;
+            let sits_out = (pair.word.fitness == Fitness::Slow || ignores) && !may_be_out_there;
             // A node that keeps pausing has few moments in which to act, so it lists a peer ahead of need.
             let is_late = pair.closed_links > 0
                 || missed_ms + LISTED_MS >= patience_ms
                 || (missed_ms > 0 && has_paused);
-            let is_outranked = outranked >= ENOUGH_APPROVERS;
+            let is_outranked = self.claims.must_yield(node, outranked);
             pair.leased_out_until =
                 if pair.is_out { now + TICK_MS + LISTED_MS } else { pair.leased_out_until };
-            if pair.is_owed_news || now < pair.leased_out_until {
+            if now < pair.leased_out_until {
                 claimed.insert(node);
             }
-            // It has backed nothing without the peer, so nothing is lost if that goes on in its place.
-            if pair.is_out && is_outranked && !pair.is_behind {
+            // The peer goes on in its place, unless that would first have to catch up while this node serves.
+            let serves = pair.is_behind && self.claims.need(node) != Need::None;
+            if pair.is_out && ((is_outranked && !serves) || self.claims.is_displaced(node)) {
                 back.push(node);
                 continue;
             }
-            let is_confirmed = approvers_miss(node)
-                || (!may_have_forgotten && (!may_be_out_there || waited_ms >= longest_wait_ms));
+            let is_confirmed = approvers_miss(node) || !may_be_out_there || waited_ms >= longest_wait_ms;
             // The peer has noticed a cut first, which must not decide who goes on.
-            if rivalled > 0
+            if (rivalled > 0 || pair.was_rival)
                 && outranked == 0
                 && is_confirmed
                 && missed_ms > TICK_MS
@@ -300,8 +317,7 @@ impl Alone {
             claimed.insert(node);
             let is_waived = self.lessees.have_waived(node, now);
             if (sits_out || is_silent) && (is_waived || now - listed_since >= LISTED_MS) {
-                // A process that refuses this node and has hung up on every router has ended, so approvers need not be waited for.
-                due.push((node, is_waived && pair.closed_links > 1 && rivalled == 0));
+                due.push(node);
             }
         }
         // It has failed, though approvers hear it, and must not hold up its ranges.
@@ -312,8 +328,8 @@ impl Alone {
         }
         back.into_iter().for_each(|node| self.let_back(node));
         self.claims.set(&claimed, now);
-        for (node, has_ended) in due {
-            if has_ended || self.claims.is_granted(node, patience_ms, now) {
+        for node in due {
+            if self.claims.is_granted(node) {
                 let pair = self.pairs.entry(node).or_default();
                 (pair.is_out, pair.is_owed_news, pair.changed_at) = (true, true, Some(now));
                 pair.leased_out_until = now + TICK_MS + LISTED_MS;
@@ -340,6 +356,7 @@ impl Alone {
         let at = usize::from(node.0);
         self.out.resize(self.out.len().max(at + 1), false);
         self.out[at] = is_out;
+        while self.out.pop_if(|it| !*it).is_some() {}
         self.changed.insert(node);
     }
 }
@@ -360,6 +377,9 @@ mod tests {
                         nodes[at].note_answer(peer, word, now);
                     }
                     (now >= from_ms).then(|| nodes[at].note_unanswered(peer, now));
+                    // No approver is there to choose.
+                    nodes[at].claims.note_unanswering(ProcessId(2), (3..7).map(ProcessId).collect(), now);
+                    nodes[at].claims.find_away(0, || false, now);
                     let (own, patience_ms, approvers_miss) = (Fitness::Fit, SILENT_AFTER_MS, &|_| false);
                     nodes[at].tick(Outlook {
                         me,

@@ -1,23 +1,25 @@
-//! Lets at most one of two nodes go on without the other, for as long as approvers hear both.
+//! Lets only one of two nodes go on without the other at a time.
 //!
 //! A node *claims* a peer at every approver before it puts that peer out, and until it has told the peer of all that
-//! passed meanwhile. Each approver answers with the node's *rivals*: the peers that claim it. A claim is *granted* once three
-//! approvers have read it and seen no rival. Any two such threes share an honest one, which has read one of the claims first.
+//! passed meanwhile. An approver *grants* the claim unless the peer is a *rival*, whose own claim came first, or has left
+//! [deposits](crate::trust::depositing) that the node has yet to collect. It takes three approvers, and any two threes share an honest one.
 //!
 //! If two claim at once, the one that [ranks](Rank) lower withdraws. It backs nothing in their ranges until the two hear each
 //! other, or approvers lose the other node. No time ends that wait.
 //!
-//! A lost site can hold two approvers, and failover must not need the approvers at all. So a node does with two answers
-//! if the third is late, and with none from approvers that are as silent as the peer. Neither holds against an answer that names a rival.
+//! A lost site can hold two approvers, and failover must not need the approvers at all. So the node does without one that is
+//! *away*: it answers neither this node nor a router.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_types::block::QUORUM;
 use countersign_types::starts::StartId;
-use countersign_types::wire::health::{self, HEARTBEAT_MS, Need};
-use countersign_types::{Millis, ProcessId};
+use countersign_types::wire::health::{self, HEARTBEAT_MS, HealthMessage, LEASE_MS, Need, Rivals};
+use countersign_types::{Millis, Outbox, ProcessId};
 
 use crate::limits::*;
+
+/// How many approvers must agree, by how many are away. Two and three still have one in common.
+const NEEDED: [usize; 5] = [3, 2, 2, 1, 0];
 
 /// The least goes first. Sites come before ids, so that a cut between two sites stops only one of them.
 pub type Rank<'a> = (Need, Option<&'a str>, ProcessId);
@@ -32,9 +34,11 @@ struct Claim {
 #[derive(Default)]
 struct Approver {
     heard_ms: Millis,
-    /// What it last said: the serial that it had read, and the rivals that it had then.
-    read: u64,
+    /// What it last said: the serial of the claims that it had read, until when it keeps them, and what it made of them.
+    read: (u64, Millis),
     rivals: BTreeMap<ProcessId, Need>,
+    granted: BTreeSet<ProcessId>,
+    life: Option<StartId>,
 }
 
 #[derive(Default)]
@@ -45,8 +49,15 @@ pub struct Claims {
     sent: (u64, Millis),
     /// Those that it hears.
     approvers: BTreeMap<ProcessId, Approver>,
-    /// The rivals without which it would have no quorum in any range.
-    pub needless: BTreeSet<ProcessId>,
+    /// When each approver was sent the first claims that it has yet to answer.
+    asked_ms: BTreeMap<ProcessId, Millis>,
+    /// The approvers that each router misses, and when it said so.
+    unanswering: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
+    away: usize,
+    /// An approver is new or back, and may lack this node's deposits.
+    pub has_newcomer: bool,
+    /// For its rivals, and for the peers that it has listed.
+    pub needs: BTreeMap<ProcessId, Need>,
 }
 
 impl Claims {
@@ -58,14 +69,34 @@ impl Claims {
         self.approvers.remove(&approver);
     }
 
-    pub fn note_rivals(
-        &mut self,
-        approver: ProcessId,
-        read: u64,
-        rivals: BTreeMap<ProcessId, Need>,
-        now: Millis,
-    ) {
-        self.approvers.insert(approver, Approver { heard_ms: now, read, rivals });
+    pub fn note_rivals(&mut self, from: ProcessId, answer: Rivals, start: StartId, now: Millis) {
+        let Rivals { life, read, rivals, granted } = answer;
+        let read = read.filter(|it| it.0 == start).map_or((0, 0), |(_, serial, until_ms)| (serial, until_ms));
+        let approver = self.approvers.entry(from).or_default();
+        self.has_newcomer |= approver.life != Some(life);
+        *approver = Approver { heard_ms: now, read, rivals, granted, life: Some(life) };
+        self.asked_ms.remove(&from);
+    }
+
+    pub fn note_unanswering(&mut self, router: ProcessId, approvers: Vec<ProcessId>, now: Millis) {
+        self.unanswering.insert(router, (now, approvers));
+    }
+
+    /// `is_outnumbered` says that it is on the smaller side of a cut, if there is one. The other may then hold those approvers.
+    pub fn find_away(&mut self, patience_ms: Millis, is_outnumbered: impl Fn() -> bool, now: Millis) {
+        self.unanswering.retain(|_, (at_ms, _)| now - *at_ms < SUSPECTS_MS);
+        let is_silent = |id: &&ProcessId| {
+            !self.approvers.contains_key(id)
+                || self.asked_ms.get(id).is_some_and(|at| now - at >= patience_ms)
+        };
+        let away =
+            BTreeSet::from_iter(self.unanswering.values().flat_map(|(_, ids)| ids).filter(is_silent)).len();
+        self.away = if away > 1 && is_outnumbered() { 0 } else { away };
+    }
+
+    /// How many approvers must grant a claim, or hold a deposit.
+    pub fn needed(&self) -> usize {
+        NEEDED.get(self.away).copied().unwrap_or(0)
     }
 
     /// Any that an approver names.
@@ -73,8 +104,8 @@ impl Claims {
         self.approvers.values().flat_map(|it| it.rivals.keys().copied()).collect()
     }
 
-    fn need(&self, peer: ProcessId) -> Need {
-        if self.needless.contains(&peer) { Need::None } else { Need::Some }
+    pub fn need(&self, peer: ProcessId) -> Need {
+        self.needs.get(&peer).copied().unwrap_or(Need::All)
     }
 
     /// How many approvers name the peer as a rival, and how many as one that goes before this node.
@@ -88,16 +119,33 @@ impl Claims {
         (needs.clone().count(), needs.filter(|&&need| rank(need, peer) < rank(self.need(peer), me)).count())
     }
 
-    pub fn is_granted(&self, peer: ProcessId, patience_ms: Millis, now: Millis) -> bool {
-        let Some(claim) = self.own.get(&peer) else { return false };
-        let unrivalled = || self.approvers.values().filter(|it| !it.rivals.contains_key(&peer));
-        let (clear, heard) =
-            (unrivalled().filter(|it| it.read >= claim.serial).count(), self.approvers.len());
-        let are_others_away = !self.hears_approvers()
-            || now - claim.since_ms >= patience_ms
-            || clear == heard
-            || (clear >= ENOUGH_APPROVERS && now - claim.since_ms >= LISTED_MS);
-        clear >= QUORUM || (are_others_away && unrivalled().count() == heard)
+    /// The answers to its present claim.
+    fn answers(&self, peer: ProcessId) -> impl Iterator<Item = &Approver> {
+        let serial = self.own.get(&peer).map_or(u64::MAX, |claim| claim.serial);
+        self.approvers.values().filter(move |it| it.read.0 >= serial)
+    }
+
+    pub fn is_granted(&self, peer: ProcessId) -> bool {
+        self.answers(peer).filter(|it| it.granted.contains(&peer)).count() >= self.needed()
+    }
+
+    /// Whether a claim must give way to a rival that so many approvers put first. One of those may lie, so it counts only
+    /// if there is no grant without it.
+    pub fn must_yield(&self, peer: ProcessId, outranked: usize) -> bool {
+        outranked >= ENOUGH_APPROVERS
+            || (outranked > 0 && self.approvers.len() - outranked < self.needed() && !self.is_granted(peer))
+    }
+
+    /// Whether the grant outlasts a lease that is given now.
+    pub fn is_granted_for_a_lease(&self, peer: ProcessId, now: Millis) -> bool {
+        let lasts = |it: &&Approver| now + LEASE_MS < it.read.1;
+        self.answers(peer).filter(|it| it.granted.contains(&peer)).filter(lasts).count() >= self.needed()
+    }
+
+    /// Whether its grant has lapsed, and the peer has claimed it since.
+    pub fn is_displaced(&self, peer: ProcessId) -> bool {
+        let refuses = |it: &&Approver| it.rivals.contains_key(&peer) && !it.granted.contains(&peer);
+        self.answers(peer).filter(refuses).count() >= ENOUGH_APPROVERS
     }
 
     pub fn hears_approvers(&self) -> bool {
@@ -127,25 +175,38 @@ impl Claims {
         self.serial += u64::from(has_changed);
     }
 
-    /// What to tell which approvers now. It tells only those that it hears, or it could block a rival and never learn of that.
-    /// News waits until `gap_ms` after the last.
+    /// What to tell the approvers now. News waits until `gap_ms` after the last.
+    ///
+    /// A claim blocks a rival. So it goes only to those that the node hears, and only if they are enough for a grant.
     pub fn poll(
         &mut self,
+        approvers: impl Iterator<Item = ProcessId>,
         start: StartId,
         gap_ms: Millis,
         now: Millis,
-    ) -> Option<(Vec<ProcessId>, health::Claims)> {
-        let answered = self.approvers.values().filter(|it| it.read == self.serial).count();
+        out: &mut Outbox,
+    ) {
+        let is_hopeless = !self.own.is_empty() && self.approvers.len() < self.needed();
+        let answered = self.approvers.values().filter(|it| it.read.0 == self.serial).count();
         let wait_ms = match self.own.is_empty() {
             _ if self.sent.0 != self.serial => gap_ms,
-            true if self.approvers.values().all(|it| it.rivals.is_empty()) => return None,
-            false if answered < QUORUM.min(self.approvers.len()) => HEARTBEAT_MS.min(PROBE_MS + 2 * gap_ms),
-            _ => HEARTBEAT_MS,
+            true if self.approvers.values().all(|it| it.rivals.is_empty()) => return,
+            false if answered < self.needed().min(self.approvers.len()) && !is_hopeless => PROBE_MS + gap_ms,
+            _ => HEARTBEAT_MS / 2,
         };
-        (now - self.sent.1 >= wait_ms).then(|| {
-            self.sent = (self.serial, now);
-            let peers = self.own.iter().map(|(&peer, claim)| (peer, claim.need)).collect();
-            (self.approvers.keys().copied().collect(), health::Claims { start, serial: self.serial, peers })
-        })
+        if now - self.sent.1 < wait_ms {
+            return;
+        }
+        self.sent = (self.serial, now);
+        let peers = self.own.iter().map(|(&peer, claim)| (peer, claim.need)).collect();
+        let claims = health::Claims { start, serial: self.serial, sent_ms: now, peers };
+        for id in approvers {
+            if self.approvers.contains_key(&id) && !is_hopeless {
+                self.asked_ms.entry(id).or_insert(now);
+                out.send(id, HealthMessage::Claims(claims.clone()));
+            } else if !self.own.is_empty() {
+                out.send(id, HealthMessage::AskRivals);
+            }
+        }
     }
 }

@@ -68,6 +68,15 @@ fn ping(node: ProcessId, env: &Env, out: &mut Outbox) {
     }
 }
 
+/// Whether it misses half of the live nodes, and more than the loss of one site or rack would explain.
+fn is_outnumbered(env: &Env) -> bool {
+    let charter = env.chain.charter();
+    let live = || charter.with_role(Role::Node).filter(|&node| env.peers.hears(node) || !env.is_dead(node));
+    let missed = || live().filter(|&node| !env.peers.hears(node));
+    let place = |node| charter.site(node).or(charter.member(node).map(|it| &it.rack[..]));
+    2 * missed().count() >= live().count() && missed().map(place).min() != missed().map(place).max()
+}
+
 fn note_word(from: ProcessId, mut word: Word, is_healthy: bool, env: &mut Env, out: &mut Outbox) {
     if !env.starts.is_mutual(from) {
         word.fitness = Fitness::Unfit;
@@ -157,15 +166,20 @@ impl Heartbeats {
                 }
                 Some(Heard { head: Some(head), remembered: is_own(nonce, env).then_some(your_mark) })
             }
-            (Role::Approver, HealthMessage::Rivals { read, mut rivals }) => {
-                rivals.retain(|&node, _| node != env.me && env.role(node) == Some(Role::Node));
-                let read = read.filter(|(start, _)| *start == env.starts.saved.history.first_id());
+            (Role::Approver, HealthMessage::Rivals(mut answer)) => {
+                answer.rivals.retain(|&node, _| node != env.me && env.role(node) == Some(Role::Node));
+                env.peers.alone.note_lapses(now);
                 env.peers.alone.claims.note_rivals(
                     from.id,
-                    read.map_or(0, |(_, serial)| serial),
-                    rivals,
+                    *answer,
+                    env.starts.saved.history.first_id(),
                     now,
                 );
+                Some(Heard::default())
+            }
+            (Role::Router, HealthMessage::Unanswering(mut approvers)) => {
+                approvers.retain(|&id| env.role(id) == Some(Role::Approver));
+                env.peers.alone.claims.note_unanswering(from.id, approvers, now);
                 Some(Heard::default())
             }
             (Role::Router, HealthMessage::Unreached { node, .. }) => {
@@ -257,6 +271,10 @@ impl Heartbeats {
         let able = if env.is_healthy() { own } else { Fitness::Unfit };
         let haste_ms = env.peers.haste_ms();
         let site = &|node| env.chain.charter().site(node);
+        env.peers.alone.note_lapses(now);
+        let mut claims = std::mem::take(&mut env.peers.alone.claims);
+        claims.find_away(patience_ms, || is_outnumbered(env), now);
+        env.peers.alone.claims = claims;
         env.peers.alone.follow(&env.local.untold, now);
         env.peers.alone.tick(Outlook {
             me: env.me,
@@ -269,11 +287,9 @@ impl Heartbeats {
             site,
         });
         let gap_ms = if env.peers.thinning() > 1 { PROBE_MS } else { 0 };
-        if let Some((approvers, claims)) =
-            env.peers.alone.claims.poll(env.starts.saved.history.first_id(), gap_ms, now)
-        {
-            approvers.into_iter().for_each(|to| out.send(to, HealthMessage::Claims(claims.clone())));
-        }
+        let (approvers, start) =
+            (env.chain.charter().with_role(Role::Approver), env.starts.saved.history.first_id());
+        env.peers.alone.claims.poll(approvers, start, gap_ms, now, out);
         env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
         let mut concerned = std::mem::take(&mut env.peers.alone.changed);
         for &node in &concerned {
@@ -344,11 +360,13 @@ impl Heartbeats {
             env.peers.sites = charter.sites.values().cloned().collect();
         }
         env.peers.note_the_gone(|node| env.chain.map().is_dead(node), |node| charter.role(node).is_none());
-        let cut_off =
-            env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));
+        // With no approvers to ask, any silent peer may be running, and the lead must go to a voter that hears it.
+        let is_blind = env.peers.alone.claims.needed() < ENOUGH_APPROVERS;
+        let is_running = |node| charter.role(node).is_some() && (is_blind || self.approvers_hear(node));
+        let cut_off = env.peers.find_cut_off(now, is_running);
         self.set_isolation(cut_off, env);
         let mut cut_off = env.local.isolation.nodes.clone();
-        cut_off.retain(|&node| env.peers.is_long_cut_off(node, now));
+        cut_off.retain(|&node| env.peers.is_long_cut_off(node, now) && !is_blind);
         env.peers.has_changed |= std::mem::replace(&mut self.long_cut_off, cut_off.clone()) != cut_off;
         for approver in charter.with_role(Role::Approver) {
             let suspects = self.suspects.get(&approver).map_or(&[][..], |(_, suspects)| suspects);

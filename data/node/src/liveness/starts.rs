@@ -370,6 +370,12 @@ impl Starts {
         None
     }
 
+    /// Whether [`Self::flush`] would log a record.
+    #[inline]
+    pub fn is_due(&self, synced: Lsn) -> bool {
+        self.is_changed && synced >= self.held.0
+    }
+
     /// Sends what rests only on durable records. `log` appends the next one, and then the objections if they have changed.
     pub fn flush(
         &mut self,

@@ -42,7 +42,9 @@ impl HeldRepairs {
         let open = LazyCell::new(|| open_orders(map));
         for copy in map.degraded().filter(is_ordered).filter_map(|range| replicas.state(range)) {
             let Some(holder) = holder(copy, env) else { continue };
-            let wait = earlier.get(&copy.range()).copied().filter(|it| it.holder == holder);
+            // Voters that wait for a slow one lead in turn.
+            let is_same = |it: &Wait| it.holder == holder || (it.holder.1 == holder.1 && it.slow.is_some());
+            let wait = earlier.get(&copy.range()).copied().filter(is_same);
             let Wait { since, paced_ms, slow, .. } =
                 wait.unwrap_or(Wait { holder, since: now, paced_ms: 0, slow: None });
             let slow = slow_node(copy, env)

@@ -1,7 +1,9 @@
 //! The node's part in liveness: heartbeats, the witnesses of its starts, and the test of its disk's age.
 
+use std::collections::BTreeMap;
+
 use countersign_raft::Environment;
-use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::health::{HealthMessage, Need};
 use countersign_types::{Peer, Role};
 
 use super::Node;
@@ -11,6 +13,7 @@ use crate::liveness::heartbeats::Heard;
 use crate::replicas::Replicas;
 use crate::restart;
 use crate::storage::record::Record;
+use crate::trust::keeping;
 
 impl Node {
     pub(super) fn handle_health(&mut self, from: Peer, message: HealthMessage) {
@@ -42,6 +45,10 @@ impl Node {
         let now = self.executor.env.now();
         self.pardons.tick(&self.executor.env);
         let stats = self.heartbeats.is_due(now).then(|| self.stats());
+        if stats.is_some() {
+            keeping::review(&mut self.executor);
+        }
+        keeping::tick(&mut self.executor);
         restart::note_recoveries(&mut self.executor, stats.is_some());
         restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
         let Executor { env, replicas, services, .. } = &mut self.executor;
@@ -49,11 +56,7 @@ impl Node {
             env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);
         }
         self.age.tick(&mut services.wal, env);
-        env.peers.alone.unmet.get_or_insert_with(|| {
-            let used = replicas.all().map(|it| &it.state).filter(|copy| copy.raft.log().last().index > 0);
-            used.flat_map(|copy| copy.latest().members().map(|seat| seat.node)).collect()
-        });
-        review_rivals(replicas, env);
+        review_rivals(replicas, stats.is_some(), env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
         env.peers.alone.follow(&env.local.untold, now);
         if let Some(stats) = stats {
@@ -69,19 +72,26 @@ impl Node {
     }
 }
 
-/// Asks after the peers that claim this node, and finds those that it would gain nothing by leaving out.
-fn review_rivals(replicas: &Replicas, env: &mut Env) {
-    let mut needless = env.peers.alone.claims.rivals();
-    needless.iter().for_each(|&rival| env.peers.probe(rival));
-    for shape in replicas.all().map(|it| it.state.latest()) {
-        if needless.is_empty() {
-            break;
-        }
-        for peer in shape.voters.iter().map(|seat| seat.node) {
-            if needless.contains(&peer) && shape.is_quorum(|node| node != peer && env.hears(node)) {
-                needless.remove(&peer);
-            }
+/// Asks after the peers that claim this node, and finds what it would gain by leaving each out.
+fn review_rivals(replicas: &Replicas, is_due: bool, env: &mut Env) {
+    let mut rivals = env.peers.alone.claims.rivals();
+    rivals.iter().for_each(|&rival| env.peers.probe(rival));
+    let is_due = is_due || !rivals.is_empty();
+    rivals.extend(env.peers.alone.leaving());
+    if !is_due && env.peers.alone.claims.needs.keys().eq(&rivals) {
+        return;
+    }
+    let (mut needs, is_able) = (BTreeMap::new(), env.hears(env.me) && !env.local.disk_full);
+    for shape in replicas.all().map(|it| it.state.latest()).take_while(|_| !rivals.is_empty()) {
+        for peer in shape.voters.iter().map(|seat| seat.node).filter(|peer| rivals.contains(peer)) {
+            let has_quorum = is_able && shape.is_quorum(|node| !rivals.contains(&node) && env.hears(node));
+            let need = if has_quorum { Need::All } else { Need::None };
+            needs
+                .entry(peer)
+                .and_modify(|it| *it = if *it == need { need } else { Need::Some })
+                .or_insert(need);
         }
     }
-    env.peers.alone.claims.needless = needless;
+    env.peers.alone.claims.needs =
+        rivals.into_iter().map(|peer| (peer, needs.get(&peer).copied().unwrap_or(Need::None))).collect();
 }

@@ -8,6 +8,7 @@ use crate::liveness::starts::SavedStarts;
 use crate::restart;
 use crate::storage::record::Record;
 use crate::storage::wal::SharedWal;
+use crate::trust::keeping;
 
 /// All that is left of a node that has stopped. A crash before its log is durable costs only time.
 pub struct Stopping(SharedWal);
@@ -40,6 +41,7 @@ impl Node {
         actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env.clock, &env.chain));
         self.teller.acts.save(env.chain.files());
         restart::note_recoveries(&mut self.executor, true);
+        keeping::log_all(&mut self.executor);
         let Executor { env, mut services, fault, .. } = self.executor;
         services
             .wal

@@ -237,8 +237,11 @@ impl Answers {
     }
 
     /// Gives up on the applied entries that have found no quorum. Their routers ask again.
-    pub fn tick(&mut self, applied: Index, env: &Env, out: &mut Actions) {
-        let patience_ms = env.peers.patience(AGREEMENT_MS);
+    pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        // Beside a voter that is out, a follower confirms only after a round trip to the approvers.
+        let slowest_ms = copy.latest().voters.iter().map(|seat| env.slowness_ms(seat.node)).max();
+        let (applied, patience_ms) =
+            (copy.applied(), env.peers.patience(AGREEMENT_MS) + 2 * slowest_ms.unwrap_or(0));
         self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, out);
     }
 

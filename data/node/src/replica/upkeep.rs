@@ -83,7 +83,7 @@ impl Replica {
             leader.is_comparing = self.comparison.is_suspicious();
             leader.give_way(&mut self.state, false, turn);
             leader.ticker.ask_if_due(&mut self.state, false, env, turn.out);
-            leader.writes.answers.tick(self.state.applied(), env, turn.out);
+            leader.writes.answers.tick(&self.state, env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, self.comparison.is_suspicious(), env, turn.out);
         } else if let Some((order, _)) = self.state.open_order(env) {

@@ -12,13 +12,17 @@ use countersign_types::order::Shape;
 use countersign_types::sessions::Page;
 use countersign_types::starts::{Format3Register, StartId};
 use countersign_types::wire::health::DiskMark;
+use countersign_types::wire::history::{Bond, Deposit};
 use countersign_types::wire::replica::{
     Action, Format3Summary, Format4Summary, Format5Summary, Format6Summary, ShortSummary, Summary,
 };
-use countersign_types::{Bytes, CopyId, RangeId, Span};
+use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::liveness::starts::{Objections, SavedStarts};
+
+/// Of the node's notebook. It names the peer, whose copy is always the one that the deposit is `from`.
+pub type Line = (ProcessId, Bond, Deposit);
 
 pub const NODE_KEY: &[u8] = b"node";
 pub const MISSED_KEY: &[u8] = b"missed";
@@ -26,6 +30,7 @@ pub const PAGES_KEY: &[u8] = b"pages";
 pub const START_KEY: &[u8] = b"last-start";
 pub const STARTS_KEY: &[u8] = b"starts";
 pub const BLOCKS_KEY: &[u8] = b"blocks";
+pub const NOTEBOOK_KEY: &[u8] = b"notebook";
 pub const OBJECTIONS_KEY: &[u8] = b"objections";
 
 pub fn copy_key(range: RangeId) -> Bytes {
@@ -102,6 +107,10 @@ pub enum Record<E = Vec<Entry>> {
         copy: CopyId,
         since: Option<Term>,
     },
+    /// In place of any earlier one.
+    Notebook(Vec<Line>),
+    /// More for that.
+    Lines(Vec<Line>),
 }
 
 /// What is known about the age of this disk.

@@ -114,6 +114,20 @@ impl SharedWal {
         Ok(self.waiting_since.take_if(|_| self.synced > before).map(|since| now - since))
     }
 
+    /// Writes on the page. One that has no room for that is given up, so that a crash counts as a reboot.
+    pub fn jot(
+        &mut self,
+        write: impl FnOnce(&mut dyn RunPage) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let Some((page, progress)) = &mut self.page else { return Ok(()) };
+        if let Err(error) = write(&mut **page) {
+            tracing::warn!(%error, "it keeps no page from now on");
+            page.write(Progress { start: 0, follows: None, ..*progress })?;
+            self.page = None;
+        }
+        Ok(())
+    }
+
     pub fn is_durable(&mut self) -> Result<bool, DiskError> {
         Ok(self.wal.synced()? >= self.end())
     }

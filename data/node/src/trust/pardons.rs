@@ -10,7 +10,7 @@ use countersign_raft::{Environment, Index, Position, Term};
 use countersign_types::vouch::Ticket;
 use countersign_types::{Millis, ProcessId, RangeId};
 
-use super::signers;
+use super::{keeping, signers};
 use crate::env::Env;
 use crate::executor::Executor;
 use crate::limits::{FRUITLESS_TERMS, OWING_MS};
@@ -21,6 +21,8 @@ use crate::transfer::single_source;
 pub struct Pardons {
     /// The node has read the command log to its end since it started. An emptied one first reads decisions of long ago.
     has_caught_up: bool,
+    /// As of the last amendment.
+    vouched: BTreeMap<ProcessId, u64>,
 }
 
 impl Pardons {
@@ -29,17 +31,24 @@ impl Pardons {
     }
 
     /// The charter has been amended since the one with the number `earlier`.
-    pub fn follow(&self, earlier: u32, owing: &mut Owing, executor: &mut Executor) {
+    pub fn follow(&mut self, earlier: u32, owing: &mut Owing, executor: &mut Executor) {
+        let before =
+            std::mem::replace(&mut self.vouched, executor.env.chain.charter().vouched_starts.clone());
+        let is_vouched = |node| self.vouched.get(&node).is_some_and(|it| before.get(&node) != Some(it));
         executor.call_all(|Replica { state, .. }, turn| {
             let env = turn.env;
             let members = state.latest().members().chain(state.shape().members()).map(|seat| seat.node);
             let nodes = members.chain(state.raft.creditors()).filter(|&node| node != env.me);
             let replaced =
                 Vec::from_iter(nodes.filter(|&node| signers::is_revoked_since(earlier, node, env)));
-            let mut given_up =
-                BTreeSet::from_iter(replaced.iter().copied().filter(|&node| is_given_up(node, env)));
+            let mut given_up = BTreeSet::from_iter(
+                replaced.iter().copied().filter(|&node| env.chain.charter().has_given_up(node)),
+            );
             let vouched = owing.take_vouched(state.range(), env);
-            if vouched.is_some() || (self.has_caught_up && !given_up.is_empty()) {
+            // Its range has lost a quorum's disks, and a signature for any of those gives up the same writes.
+            let is_written_off = state.raft.last_source().is_some()
+                && state.latest().voters.iter().any(|seat| is_vouched(seat.node));
+            if vouched.is_some() || (self.has_caught_up && (is_written_off || !given_up.is_empty())) {
                 state.raft.pardon();
             }
             if vouched.is_some() {
@@ -53,11 +62,8 @@ impl Pardons {
                 state.raft.ask_anew();
             }
         });
+        keeping::follow_pardons(executor);
     }
-}
-
-fn is_given_up(node: ProcessId, env: &Env) -> bool {
-    env.is_retired(node) || env.chain.charter().member(node).is_some_and(|it| it.key.is_void())
 }
 
 fn is_silent(node: ProcessId, env: &Env) -> bool {

@@ -23,7 +23,7 @@ impl Unborn {
         (range, me): (RangeId, Seat),
         asker: (Seat, Term),
         question: RaftMessage,
-        env: &Env,
+        env: &mut Env,
     ) -> Option<(Term, RaftMessage)> {
         if self.0.get(&range).is_none_or(|it| it.me() != me) {
             let shape = Shape { range, voters: [me][..].into(), ..Shape::default() };
@@ -32,10 +32,16 @@ impl Unborn {
             self.0.insert(range, empty);
         }
         let mut out = Vec::new();
-        self.0.get_mut(&range)?.step(asker, question, |_, _| Verdict::Refuse, env, &mut out);
+        let empty = self.0.get_mut(&range)?;
+        empty.step(asker, question, |_, _| Verdict::Refuse, env, &mut out);
+        empty.unsaved(|peer, bond, deposit| env.local.notebook.jot((peer, bond, deposit)));
         out.into_iter().find_map(|it| {
             if let Output::Send { term, message, .. } = it { Some((term, message)) } else { None }
         })
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Raft<Verified>> {
+        self.0.values()
     }
 
     pub fn hand_over(&mut self, range: RangeId, born: &mut Raft<Verified>) {

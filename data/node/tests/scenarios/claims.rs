@@ -1,7 +1,8 @@
 //! Of two nodes that cannot hear each other at most one goes on alone, and honest ranges serve all the same.
 
+use countersign_types::command::Route;
 use countersign_types::machine::TICK_MS;
-use countersign_types::wire::health::{HealthMessage, Need};
+use countersign_types::wire::health::{HealthMessage, Need, Rivals};
 use countersign_types::{Message, Millis, ProcessId, Role};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -26,7 +27,8 @@ fn assert_serves_within(cluster: &mut Cluster, most_ms: Millis) {
 }
 
 pub fn is_claim(sent: &Sent) -> bool {
-    matches!(sent.message, Message::Health(HealthMessage::Claims(_) | HealthMessage::Rivals { .. }))
+    use HealthMessage::*;
+    matches!(sent.message, Message::Health(Claims(_) | AskRivals | Rivals(_) | Deposit(_) | Deposited(_)))
 }
 
 #[test]
@@ -101,7 +103,9 @@ fn one_approver_that_makes_up_a_rival_holds_up_no_failover() {
     cluster.crash(dead);
     cluster.lose(move |sent| sent.touches(liar) && is_claim(sent));
     let lie = |to: ProcessId| {
-        let message = HealthMessage::Rivals { read: None, rivals: [(dead, Need::Some)].into() }.into();
+        let message =
+            HealthMessage::Rivals(Rivals { rivals: [(dead, Need::All)].into(), ..Rivals::default() }.into())
+                .into();
         Sent { from: liar.into(), to, message }
     };
     cluster.deliver_again(&others.map(lie));
@@ -131,4 +135,92 @@ fn a_voter_that_is_cut_from_one_that_leaves_applies_the_moves_last_step() {
         assert!(!cluster.copy(cut, FIRST).unwrap().shape.has_voter(leaving), "{}", cluster.describe());
         assert_serves_within(&mut cluster, 200);
     }
+}
+
+#[test]
+fn five_copies_go_on_without_a_node_that_hears_nothing_from_three_of_them() {
+    for deaf in [0, 3] {
+        let mut genesis = countersign_testbed::genesis(7, 7, 7);
+        genesis.charter.limits.copies = 5;
+        let mut cluster = Cluster::found(genesis, 0);
+        cluster.run(5_000);
+        let voters = Vec::from_iter(
+            cluster.map().voters(cluster.map().route(Route::At(b"k"))).iter().map(|it| it.node),
+        );
+        let mut sorted = voters.clone();
+        sorted.sort();
+        let deaf = sorted.remove(deaf);
+        cluster.lose(move |sent| sent.to == deaf && sorted[..3].contains(&sent.from.id));
+        assert_serves_within(&mut cluster, 2_000);
+        cluster.run(3_000);
+        assert_serves_within(&mut cluster, 500);
+    }
+}
+
+/// Each site has a node and an approver. The fourth approver hears both sides.
+#[test]
+fn a_range_goes_on_without_a_site_that_only_the_fourth_approver_still_hears() {
+    for (place, claims_first) in (0..3).flat_map(|place| [(place, false), (place, true)]) {
+        let mut cluster = steady(4, 1);
+        let approvers = cluster.with_role(Role::Approver);
+        let site =
+            [cluster.voters()[place], cluster.spare(), approvers[2], cluster.with_role(Role::Router)[1]];
+        let fourth = approvers[3];
+        let is_cut =
+            move |it: &Sent| site.contains(&it.from.id) != site.contains(&it.to) && !it.touches(fourth);
+        if claims_first {
+            cluster.lose(move |it| {
+                is_cut(it) || (is_claim(it) && !site.contains(&it.from.id) && it.to == fourth)
+            });
+            cluster.run(600);
+        }
+        cluster.lose(is_cut);
+        assert_serves_within(&mut cluster, 2_000);
+    }
+}
+
+#[test]
+fn a_range_serves_beside_a_cut_link_however_many_approvers_are_down() {
+    for (down, third) in (1..=4).flat_map(|down| (0..3).map(move |third| (down, third))) {
+        let mut cluster = steady(3, 1);
+        let ends = [1, 2].map(|at| cluster.voters()[(third + at) % 3]);
+        let approvers = cluster.with_role(Role::Approver);
+        approvers[4 - down..].iter().for_each(|&id| cluster.crash(id));
+        cluster.run(3_000);
+        let is_cut = move |sent: &Sent| ends.iter().all(|&end| sent.touches(end));
+        // Each of the first two approvers hears of another end's claim first.
+        cluster.lose(move |it| {
+            is_cut(it) || (is_claim(it) && (0..2).any(|at| (it.from.id, it.to) == (ends[at], approvers[at])))
+        });
+        cluster.run(400);
+        cluster.lose(is_cut);
+        // With no approver both ends go on, and reads wait until the third copy leads.
+        assert_serves_within(&mut cluster, if down < 4 { 2_500 } else { 3_500 });
+    }
+}
+
+#[test]
+fn a_node_whose_disk_hangs_gives_way_to_the_peer_that_it_has_left_out() {
+    for third in 0..3 {
+        let mut cluster = steady(3, 1);
+        let ends = [1, 2].map(|at| cluster.voters()[(third + at) % 3]);
+        cluster.lose(move |sent| ends.iter().all(|&end| sent.touches(end)));
+        assert_serves_within(&mut cluster, 2_000);
+        cluster.run(3_000);
+        let winner =
+            ends.into_iter().find(|&end| ends.iter().any(|&it| cluster.node(end).unwrap().is_without(it)));
+        cluster.slow_logs.extend(winner);
+        assert_serves_within(&mut cluster, 5_000);
+    }
+}
+
+#[test]
+fn a_node_that_restarts_goes_on_without_one_that_hears_only_approvers() {
+    let mut cluster = steady(3, 1);
+    let voters @ [restarting, _, isolated] = cluster.voters();
+    cluster.lose(move |it| it.touches(isolated) && [it.from.id, it.to].iter().all(|id| voters.contains(id)));
+    assert_serves_within(&mut cluster, 2_000);
+    cluster.run(3_000);
+    cluster.restart(restarting);
+    assert_serves_within(&mut cluster, 7_000);
 }

@@ -101,7 +101,7 @@ impl<C: Change> Raft<C> {
         out: &mut Vec<Output>,
     ) {
         let last = self.state.log.last().index;
-        if self.is_in_step((from, term), slice) && self.promises_early() {
+        if self.is_in_step((from, term), slice) && self.has_three_voters() {
             self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
             self.state.accept(from, slice, check, out);
             if self.state.log.last().index > last {
@@ -152,20 +152,9 @@ impl<C: Change> Raft<C> {
                 .others
                 .iter_mut()
                 .for_each(|it| (it.promised, it.overruled) = (it.promised.max(index), 0));
-            if self.promises_early() {
-                self.promise_followers(link, false, env, out);
-                self.promise_leader(link, out);
+            if index <= accounts.synced {
+                self.promise_followers(link, env, out);
             }
-        }
-    }
-
-    /// An acknowledgment is its promise to the leader. But if its disk is slower than the leader's, it promises now, so that
-    /// the write waits only for the quicker follower's sync. An entry that did not come early is not worth the packet.
-    #[inline]
-    fn promise_leader(&self, link: Link, out: &mut Vec<Output>) {
-        let Accounts { leader, synced, early, .. } = self.state.accounts;
-        if let Some(leader) = leader.filter(|_| (synced + 1..=early).contains(&link.at.index)) {
-            self.state.send(leader, RaftMessage::Promise(Promise { link, is_synced: false }), out);
         }
     }
 
@@ -178,11 +167,8 @@ impl<C: Change> Raft<C> {
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
-        if link.at.term == self.state.term
-            && link.at.index <= self.state.accounts.matched
-            && !self.promises_early()
-        {
-            self.promise_followers(link, true, env, out);
+        if link.at.term == self.state.term && link.at.index <= self.state.accounts.matched {
+            self.promise_followers(link, env, out);
         }
         self.review(env, out);
         if let Some(leader) = leader.filter(|_| !self.is_busy()) {
@@ -198,7 +184,7 @@ impl<C: Change> Raft<C> {
         index > accounts.passed.at.index.max(*heard_commit)
             && accounts.awaited.is_some_and(|(_, until)| env.now() < until)
             && accounts.is_voter
-            && self.promises_early()
+            && self.has_three_voters()
             && accounts.voters().all(|account| !account.is_late && account.is_met && account.debt.is_none())
     }
 
@@ -257,8 +243,11 @@ impl<C: Change> Raft<C> {
         if self.recovery.is_done() || self.is_retiring || self.state.awaits_save {
             return;
         }
-        if let Some(Adopted { term, leader }) = self.recovery.ask(&self.state, env, out) {
+        if let Some(Adopted { term, leader, is_written_off }) = self.recovery.ask(&self.state, env, out) {
             self.observe_term(term, env);
+            if is_written_off {
+                self.pardon();
+            }
             (self.voted_for, self.campaign_at) = (Some(self.state.me.node), None);
             if leader.is_some() {
                 self.role = Role::Follower { leader };

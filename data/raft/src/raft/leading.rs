@@ -34,7 +34,7 @@ impl<C: Change> Raft<C> {
     #[inline]
     pub fn send_early(&mut self, env: &dyn Environment, out: &mut impl Outputs) {
         if env.sends_early()
-            && self.promises_early()
+            && self.has_three_voters()
             && self.is_steady()
             && let Role::Leader(leader) = &mut self.role
         {
@@ -86,7 +86,7 @@ impl<C: Change> Raft<C> {
             }
             link => {
                 leader.handle_appended(&self.state, from, appended, env, out);
-                link.into_iter().for_each(|link| self.take_promise(from, Promise { link, is_synced: true }));
+                link.into_iter().for_each(|link| self.take_promise(from, Promise { link }));
             }
         }
         self.review(env, out);

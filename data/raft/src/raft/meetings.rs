@@ -159,7 +159,7 @@ impl<C: Change> Raft<C> {
         }
         // Its disk is about to have the term's opening. After a crash before that, a note would bind it to an older tail.
         // With more than three voters a quorum need not wait for this disk, so neither does the note.
-        let is_opening = self.promises_early()
+        let is_opening = self.has_three_voters()
             && to_note <= accounts.matched
             && accounts.synced > passed
             && log.term_at(accounts.synced).is_some_and(|term| term < self.state.term);
@@ -173,8 +173,11 @@ impl<C: Change> Raft<C> {
         let lacks_quorum =
             is_overdue && is_leader && accounts.awaited.is_some_and(|(index, _)| index > wanted);
         let is_lock = accounts.may_not_drop(log);
-        let is_barred =
-            || accounts.voters().any(|it| env.is_out(it.seat.node) && !self.does_without(it, env));
+        let is_barred = || {
+            accounts.voters().any(|it| {
+                (env.is_out(it.seat.node) || !env.hears(it.seat.node)) && !self.does_without(it, env)
+            })
+        };
         if (lacks_witness && (passable < wanted || !is_sure || is_barred()) && *data == Data::Whole)
             || lacks_quorum
         {
@@ -277,6 +280,9 @@ impl<C: Change> Raft<C> {
             accounts.others.push(Account::new(from, accounts.inherited));
         }
         accounts.of(from).filter(|_| ask.claim.has_forgotten).into_iter().for_each(Account::void_credit);
+        if env.is_apart() {
+            self.take_kept(env);
+        }
         let noted = self.take_claim((from, term), &ask.claim, false, env);
         let State { accounts, log, .. } = &self.state;
         let account = accounts.others.iter().find(|it| it.seat == from).expect("it has an account");
@@ -444,8 +450,8 @@ impl<C: Change> Raft<C> {
         for account in self.state.accounts.others.iter_mut().filter(|it| it.seat.node == node) {
             let Account { seat, is_voter, untold, .. } = *account;
             let waived = account.debt.as_ref().map(|debt| Box::new(debt.link));
-            *account = Account::new(seat, last);
-            account.waived = waived;
+            let apart = std::mem::replace(account, Account::new(seat, last)).apart;
+            (account.waived, account.apart) = (waived, apart);
             (account.is_voter, account.untold, account.is_forgiven) = (is_voter, untold, true);
         }
         self.review(env, out);

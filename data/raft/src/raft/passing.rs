@@ -57,7 +57,11 @@ impl<C: Change> Raft<C> {
     /// The nodes whose copies have yet to learn of entries that this one has passed without them.
     #[inline]
     pub fn untold(&self) -> impl Iterator<Item = ProcessId> {
-        self.state.accounts.voters().filter(|it| it.untold > 0 && !self.is_retiring).map(|it| it.seat.node)
+        self.state
+            .accounts
+            .voters()
+            .filter(|it| (it.untold > 0 || it.earlier_claim().is_some()) && !self.is_retiring)
+            .map(|it| it.seat.node)
     }
 
     /// The voters that may have backed entries which its log lacks.
@@ -86,8 +90,12 @@ impl<C: Change> Raft<C> {
     /// Passes and commits what it now can, and asks the other copies for what it still lacks.
     #[inline]
     pub fn review(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        let is_apart = env.is_apart();
         let wanted = loop {
             self.review_members(env);
+            if is_apart {
+                self.take_kept(env);
+            }
             let is_plain = self.state.accounts.others.iter().all(Account::is_square);
             if !is_plain {
                 self.catch_up_accounts(env);
@@ -95,15 +103,22 @@ impl<C: Change> Raft<C> {
             let (committed, wanted) = self.quorum_has();
             let is_sure = is_plain || self.may_answer();
             let passable = self.state.accounts.passable(wanted);
-            if is_sure && passable > self.state.accounts.passed.at.index {
-                let accounted = self.accounted_through(passable, env);
+            let mut accounted = self.state.accounts.passed.at.index;
+            let may_pass = is_sure && passable > accounted;
+            if may_pass {
+                accounted = self.accounted_through(passable, env);
+            }
+            if is_apart {
+                accounted = self.deposit(accounted, env, out);
+            }
+            if may_pass {
                 self.pass(accounted.max(self.state.commit.index), env);
             }
             let mut through = committed.min(self.state.accounts.passed.at.index);
             // A learner may be barred from passing by a voter that is out and not lost.
             let will_pass = is_sure && passable == wanted && self.state.accounts.is_voter;
             if through < committed && (!will_pass || self.is_cut_off_in_a_move(env)) {
-                through = through.max(self.witnessed_through(committed, env));
+                through = through.max(self.witnessed_through(committed, env, out));
                 // It will take these entries for passed as soon as it is sure.
                 if through > self.state.commit.index {
                     self.note_untold(through, env);
@@ -117,6 +132,9 @@ impl<C: Change> Raft<C> {
                 break wanted;
             }
         };
+        if is_apart {
+            self.deposit(0, env, out);
+        }
         self.ask(wanted, env, out);
     }
 
@@ -133,9 +151,13 @@ impl<C: Change> Raft<C> {
     #[inline(never)]
     fn catch_up_accounts(&mut self, env: &dyn Environment) {
         let State { accounts, log, commit, heard_commit, term, .. } = &mut self.state;
+        // A crash would take back what it has passed beyond its disk, and must not take a debt with that.
+        let passed = log.link_at(accounts.synced.max(log.base().index)).map(|link| link.at);
+        let passed = passed.filter(|it| it.index < accounts.passed.at.index).unwrap_or(accounts.passed.at);
         for account in &mut accounts.others {
-            account.catch_up(accounts.passed.at, commit.index, log);
+            account.catch_up(passed, commit.index, log);
             account.is_excused = !account.is_met && env.is_out(account.seat.node);
+            account.apart.iter_mut().for_each(|it| it.is_awaited &= env.deposits_for(account.seat.node));
             // A node that said so by mistake and then failed could never take it back.
             account.is_gone = account.is_gone && !env.is_out(account.seat.node);
             // A copy passes, or asks for a note of, only what a quorum has synced. Two copies must not keep each other
@@ -231,7 +253,7 @@ impl<C: Change> Raft<C> {
     /// How far a copy that cannot pass, because it is behind or is joining or leaving, may apply all the same. Either two
     /// other voters have passed those very entries, or each creditor has, and each voter that is not out has at least noted them.
     #[cold]
-    fn witnessed_through(&self, committed: Index, env: &dyn Environment) -> Index {
+    fn witnessed_through(&mut self, committed: Index, env: &dyn Environment, out: &mut Vec<Output>) -> Index {
         let State { accounts, log, .. } = &self.state;
         if self.is_contradicted() {
             return 0;
@@ -246,7 +268,8 @@ impl<C: Change> Raft<C> {
             _ => Some(accounts.passable(account.credit).max(passed(account))),
         };
         let by_all = accounts.others.iter().filter_map(allows).min().unwrap_or(0);
-        second_highest(accounts.voters().map(passed)).max(by_all).min(committed)
+        let by_two = second_highest(accounts.voters().map(passed)).min(committed);
+        by_two.max(self.deposit(by_all.min(committed), env, out))
     }
 
     /// How far the other copy is known to have passed this one's entries.
@@ -299,27 +322,21 @@ impl<C: Change> Raft<C> {
         accounts.is_voter = was_voter && accounts.turning_point.is_none();
     }
 
-    /// Promises the other followers its log through this entry of the present term.
+    /// Promises the other followers its log through this entry of the present term. Its disk must have that, or a crash
+    /// would take the promise back.
     #[inline]
-    pub(super) fn promise_followers(
-        &mut self,
-        link: Link,
-        is_synced: bool,
-        env: &dyn Environment,
-        out: &mut Vec<Output>,
-    ) {
+    pub(super) fn promise_followers(&mut self, link: Link, env: &dyn Environment, out: &mut Vec<Output>) {
         let State { accounts, .. } = &self.state;
         for account in accounts.voters().filter(|account| accounts.leader != Some(account.seat)) {
             if env.hears(account.seat.node) || !env.is_out(account.seat.node) {
-                self.state.send(account.seat, RaftMessage::Promise(Promise { link, is_synced }), out);
+                self.state.send(account.seat, RaftMessage::Promise(Promise { link }), out);
             }
         }
     }
 
-    /// Whether it promises entries as it takes them. With three voters its leader's disk and its own are a quorum. With
-    /// more, a follower needs to know that others have synced them too.
+    /// Its leader's disk and its own are then a quorum.
     #[inline]
-    pub(super) fn promises_early(&self) -> bool {
+    pub(super) fn has_three_voters(&self) -> bool {
         self.state.members.latest().voters.len() == 3
     }
 
@@ -348,11 +365,11 @@ impl<C: Change> Raft<C> {
     }
 
     #[inline]
-    pub(super) fn take_promise(&mut self, from: Seat, Promise { link, is_synced }: Promise) {
+    pub(super) fn take_promise(&mut self, from: Seat, Promise { link }: Promise) {
         let State { accounts, log, term, .. } = &mut self.state;
         let is_in_time = link.at.index > accounts.passed.at.index;
         if let Some(account) = accounts.of(from).filter(|_| link.at.term == *term) {
-            account.take_promise(link, is_synced, log);
+            account.take_promise(link, log);
             account.is_late &= !is_in_time;
         }
     }

@@ -188,6 +188,7 @@ impl Cluster {
         }
         for output in outputs {
             match output {
+                Output::Deposit(..) => unreachable!("its environment wants none"),
                 Output::Sync(..) | Output::Send { after_sync: true, .. }
                     if let Some((_, waiting)) = self.stalled.get_mut(&node) =>
                 {

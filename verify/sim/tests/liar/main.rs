@@ -2,6 +2,7 @@
 //! that each guard against it is needed. The liar has no state: at any moment it may say whatever it is able to.
 
 mod claims;
+mod deposits;
 mod forks;
 mod image;
 mod one_history;

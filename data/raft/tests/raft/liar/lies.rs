@@ -102,7 +102,7 @@ impl Range {
         use RaftMessage as M;
         let (to, term, link) = (self.raft(at).me(), self.some_term(at), self.some_link(at));
         let message = match self.random.random_range(0..14) {
-            0..3 => M::Promise(Promise { link, is_synced: self.random.random() }),
+            0..3 => M::Promise(Promise { link }),
             3 | 4 => M::Appended(Appended { index: link.at.index, hash: link.hash, commit: 0, ready: true }),
             5 | 6 => {
                 let (claim, has_forgotten) = (self.some_claim(at), self.random.random());

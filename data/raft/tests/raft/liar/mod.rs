@@ -12,7 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, EARLY_SEEDS, Event, LOST_SEEDS, STUCK};
+use range::{Cast, EARLY_SEEDS, Event, LOST_SEEDS, STUCK, TOGETHER_SEEDS};
 
 /// Three voters stay stopped in these, after both honest copies have restarted.
 const STUCK_SEEDS: [u64; 2] = [4_294_971_492, 4_294_972_717];
@@ -57,7 +57,9 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
     println!("{cast:?}, seeds {seeds:?}: {answered} entries were answered while the liar was at large");
     let stuck = Vec::from_iter(failures.extract_if(.., |it| it.ends_with(STUCK)));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
-    assert!(is_traced || answered > seeds.end - seeds.start, "the runs hardly get anywhere");
+    // Five voters that may all fail at once are seldom all there.
+    let per_entry = if cast == Cast::Five && seeds.start >= TOGETHER_SEEDS { 5 } else { 1 };
+    assert!(is_traced || answered * per_entry > seeds.end - seeds.start, "the runs hardly get anywhere");
     stuck
 }
 
@@ -78,6 +80,24 @@ fn copies_that_get_entries_early_keep_one_history_beside_a_liar() {
 fn five_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
     let stuck = run(Cast::Five, 0..2_000);
     assert!(stuck.is_empty(), "{}", stuck.join("\n"));
+}
+
+#[test]
+fn three_voters_keep_one_history_however_many_fail_beside_the_liar() {
+    let stuck = run(Cast::Three, TOGETHER_SEEDS..TOGETHER_SEEDS + 10_000);
+    println!("{stuck:?}");
+}
+
+#[test]
+fn five_voters_keep_one_history_however_many_fail_beside_the_liar() {
+    let stuck = run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
+    println!("{stuck:?}");
+}
+
+#[test]
+fn a_move_keeps_one_history_however_many_fail_beside_the_liar() {
+    let stuck = run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 3_000);
+    println!("{stuck:?}");
 }
 
 #[test]
@@ -114,7 +134,6 @@ fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
 }
 
 #[test]
-#[should_panic(expected = "no honest copy holds an answered write")]
-fn known_issue_a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost() {
+fn a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost() {
     outcome(Cast::Move, LOST_SEEDS + 5_919, &range::plan(5_919), false).unwrap();
 }

@@ -1,9 +1,11 @@
 //! The honest copies, their disks, the network between them, and what must hold.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use countersign_raft::{Data, Environment, Link, Output, Raft, RaftMessage, Trust};
 use countersign_types::order::{Order, Seat, Shape, Step, Voters};
+use countersign_types::wire::history::{Bond, Deposit};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -62,6 +64,16 @@ pub struct View {
     sends_early: bool,
     /// Approvers have lost each node that is out.
     are_lost: bool,
+    notebook: BTreeMap<(ProcessId, Bond), Deposit>,
+    /// The nodes without which it may answer reads.
+    granted: Vec<ProcessId>,
+}
+
+impl View {
+    fn keep(&mut self, node: ProcessId, bond: Bond, deposit: Deposit) {
+        let kept = self.notebook.entry((node, bond)).or_insert(deposit);
+        *kept = std::cmp::max_by_key(deposit, *kept, Deposit::rank);
+    }
 }
 
 impl Environment for View {
@@ -83,6 +95,18 @@ impl Environment for View {
 
     fn is_out(&self, node: ProcessId) -> bool {
         self.out.contains(&node)
+    }
+
+    fn deposits_for(&self, node: ProcessId) -> bool {
+        self.is_out(node) && self.revoked != Some(node)
+    }
+
+    fn kept(&self, _: RangeId, node: ProcessId, bond: Bond) -> Option<Deposit> {
+        self.notebook.get(&(node, bond)).copied().filter(|_| self.revoked != Some(node))
+    }
+
+    fn is_apart(&self) -> bool {
+        true
     }
 
     fn is_lost(&self, node: ProcessId) -> bool {
@@ -127,6 +151,9 @@ pub struct Range {
     cast: Cast,
     messages: Vec<Envelope>,
     to_liar: Vec<Envelope>,
+    /// Deposits on their way to the approvers, and those that they hold, each from one node for another.
+    parcels: Vec<([ProcessId; 2], Deposit)>,
+    depot: Vec<([ProcessId; 2], Deposit)>,
     /// The longest log that an honest voter has backed.
     answered: Link,
     /// One honest copy has gone on without another.
@@ -135,6 +162,7 @@ pub struct Range {
     has_misled: bool,
     writes: u32,
     violation: Option<String>,
+    fail_together: bool,
     is_traced: bool,
 }
 
@@ -176,7 +204,8 @@ pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> R
     let (are_lost, seed) = (seed >= LOST_SEEDS, seed % LOST_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
     range.copies.iter_mut().for_each(|copy| copy.view.sends_early = seed >= EARLY_SEEDS);
-    range.copies.iter_mut().for_each(|copy| copy.view.are_lost = are_lost);
+    range.copies.iter_mut().for_each(|copy| copy.view.are_lost = are_lost || seed >= TOGETHER_SEEDS);
+    range.fail_together = seed >= TOGETHER_SEEDS;
     range.is_traced = is_traced;
     for &(event, details) in events {
         range.random = Random::seed_from_u64(details);
@@ -207,6 +236,8 @@ impl Range {
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
                 are_lost: false,
+                notebook: BTreeMap::new(),
+                granted: Vec::new(),
             };
             let (member, unsynced, unmet) = (Member::start(me, disk.clone()), Vec::new(), Vec::new());
             Copy { member, view, durable: disk, unsynced, unmet, wants_image: false, is_gone: false }
@@ -220,6 +251,8 @@ impl Range {
             tree: Tree::default(),
             messages: Vec::new(),
             to_liar: Vec::new(),
+            parcels: Vec::new(),
+            depot: Vec::new(),
             answered: ROOT,
             has_left_out: false,
             has_misled: false,
@@ -228,6 +261,7 @@ impl Range {
             random,
             liar,
             cast,
+            fail_together: false,
             is_traced: false,
         };
         // All have just started, and must meet before any counts as sound.
@@ -279,6 +313,9 @@ impl Range {
     }
 
     fn may_fail(&self, at: usize) -> bool {
+        if self.fail_together {
+            return !self.copies[at].is_gone;
+        }
         !self.has_misled
             && !self.copies[at].is_gone
             && (0..self.copies.len()).all(|other| other == at || !self.has_failed(other))
@@ -296,6 +333,7 @@ impl Range {
                 let envelope =
                     if is_kept { self.messages[which].clone() } else { self.messages.remove(which) };
                 self.deliver(envelope);
+                (0..self.copies.len()).for_each(|at| self.deposit(at));
             }
             Event::Answer => self.to_liar.pop().into_iter().for_each(|envelope| self.answer(envelope)),
             Event::Lead => self.lead(at),
@@ -315,6 +353,8 @@ impl Range {
             }
             Event::LeaveOut if at == other || self.may_fail(other) => {
                 self.trace(|| format!("{me} leaves out {}", node.0));
+                self.collect(at, node);
+                self.copies[at].view.granted.push(node);
                 self.copies[at].view.out.push(node);
                 self.has_left_out |= at != other;
                 self.drive(at, |raft, env, out| raft.tick(env, out));
@@ -329,6 +369,38 @@ impl Range {
             Event::Retire => self.retire(at),
             _ => {}
         }
+    }
+
+    /// Approvers grant and take nothing of a node's before it has done this, and the other's grant has lapsed.
+    fn collect(&mut self, at: usize, from: ProcessId) {
+        let me = self.raft(at).me().node;
+        if let Some(other) = self.place_of(seat(from.0)) {
+            self.copies[other].view.granted.retain(|&node| node != me);
+        }
+        for (_, deposit) in Vec::from_iter(self.depot.extract_if(.., |it| it.0 == [from, me])) {
+            self.trace(|| {
+                format!("{} collects {} from {}", me.0, describe::position(deposit.link.at), from.0)
+            });
+            self.copies[at].view.keep(from, Bond::Debt, deposit);
+            self.drive(at, |raft, env, out| raft.review(env, out));
+        }
+    }
+
+    fn deposit(&mut self, at: usize) {
+        let me = self.raft(at).me().node;
+        for ([_, to], deposit) in Vec::from_iter(self.parcels.extract_if(.., |it| it.0[0] == me)) {
+            self.collect(at, to);
+            self.trace(|| format!("{} deposits {} for {}", me.0, describe::position(deposit.link.at), to.0));
+            self.depot.push(([me, to], deposit));
+            self.copies[at].view.keep(
+                to,
+                Bond::Claim,
+                Deposit { from: deposit.to, to: deposit.from, ..deposit },
+            );
+            self.drive(at, |raft, env, out| raft.deposited(to, &deposit, env, out));
+        }
+        let Copy { member, view, .. } = &mut self.copies[at];
+        view.notebook.retain(|&(node, bond), kept| member.raft.is_done_with(node, bond, kept) != Some(true));
     }
 
     fn wait(&mut self, time_ms: Millis) {
@@ -355,6 +427,8 @@ impl Range {
             .filter(|&it| it != me && self.place_of(it).is_some_and(|it| !self.copies[it].is_gone));
         let unmet = honest.map(|it| (it, Vec::new())).collect();
         let copy = &mut self.copies[at];
+        copy.member.raft.unsaved(|node, bond, deposit| copy.view.keep(node, bond, deposit));
+        self.parcels.retain(|it| it.0[0] != me.node);
         copy.unsynced.truncate(self.random.random_range(0..=copy.unsynced.len()));
         copy.unsynced.drain(..).for_each(|(disk, _)| copy.durable = disk);
         (copy.member, copy.unmet, copy.wants_image) = (Member::start(me, copy.durable.clone()), unmet, false);
@@ -469,6 +543,7 @@ impl Range {
             self.copies[at].durable = disk;
             waiting.into_iter().for_each(|output| self.emit(at, output));
         }
+        self.deposit(at);
     }
 
     fn fail(&mut self, violation: String) {
@@ -494,12 +569,11 @@ impl Range {
         // What a follower passes reaches a client only through its leader.
         let is_backed = self.can_answer(at) && (is_sure || passed.at.index > commit.at.index);
         let passed = if is_backed { passed } else { ROOT };
-        // While two copies do not hear each other, either may apply entries on the liar's word, and so may a learner
-        // that is ahead of the honest voters. None may back them.
+        // A learner that is ahead of the honest voters may apply entries on the liar's word. It may not back them.
         let (is_misled, is_forked) = (parts(commit), parts(passed));
         self.has_misled |= is_misled;
         let votes = self.raft(at).members().committed().voters.contains(&self.raft(at).me());
-        if is_misled && votes && !self.has_left_out {
+        if is_misled && votes {
             return self.fail(format!("{me} applies another history"));
         }
         if is_forked {
@@ -525,7 +599,8 @@ impl Range {
         let me = raft.me().node;
         let is_covered = |it: &Copy| {
             let is_listed = it.view.is_out(me) || it.member.raft.untold().any(|it| it == me);
-            !is_listed || view.is_out(it.member.raft.me().node)
+            let node = it.member.raft.me().node;
+            !is_listed || (view.is_out(node) && view.granted.contains(&node))
         };
         let sees_it = raft.owed() >= write.at.index && self.tree.extends(raft.log().last_link(), write);
         !is_gone
@@ -593,3 +668,5 @@ impl Range {
 pub const EARLY_SEEDS: u64 = 1 << 32;
 /// From this one on they repeat, but a learner too goes on without a voter that is out.
 pub const LOST_SEEDS: u64 = 4 << 32;
+/// From this one on, honest copies fail together and in turn.
+pub const TOGETHER_SEEDS: u64 = 2 << 32;

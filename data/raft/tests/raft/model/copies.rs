@@ -199,6 +199,7 @@ impl Local {
             self.synced
                 .take_if(|_| matches!(output, Output::Sync(..) | Output::Send { after_sync: true, .. }));
             match output {
+                Output::Deposit(..) => unreachable!("its environment wants none"),
                 Output::Sync(term, link) => {
                     sent.extend(self.call(CALM, |raft, out| raft.synced(term, link, CALM, out)))
                 }

@@ -1,0 +1,124 @@
+//! What binds two copies while they cannot ask each other: the deposits that one leaves with the approvers, and what the
+//! owner has kept through a restart.
+
+use countersign_types::wire::history::{Bond, Claim, Deposit};
+
+use super::*;
+use crate::accounts::{Account, Debt};
+
+impl<C: Change> Raft<C> {
+    /// Takes on whatever the owner keeps for this copy.
+    #[cold]
+    pub(super) fn take_kept(&mut self, env: &dyn Environment) {
+        let State { accounts, log, members, me, .. } = &mut self.state;
+        for account in &mut accounts.others {
+            let (Seat { node, copy }, range) = (account.seat, members.latest().range);
+            let kept = |bond| env.kept(range, node, bond).filter(|it| (it.from, it.to) == (copy, me.copy));
+            let (debt, is_awaited) = (kept(Bond::Debt), env.deposits_for(node));
+            let claim = (!account.is_met).then(|| kept(Bond::Claim)).flatten().map(|it| it.link);
+            if debt.is_none() && claim.is_none() && !is_awaited && account.apart.is_none() {
+                continue;
+            }
+            let apart = account.apart.get_or_insert_default();
+            (apart.is_awaited, apart.claim) = (is_awaited, claim.filter(|link| log.includes(link)));
+            let is_new = |it: &Deposit| (it.link.at, it.passed.at) > apart.taken;
+            let Some(Deposit { term, passed, link, .. }) = debt.filter(is_new) else { continue };
+            apart.taken = (link.at, passed.at);
+            // It may be old, so it lowers no debt.
+            let claim = Claim { passed, entrusted: Some(link), has_forgotten: true, ..Claim::default() };
+            account.take_claim(&claim, term, false, log);
+            // What the other has passed in a later term leads on from all that either has passed before. Of what it has
+            // only asked for, it may yet drop some.
+            for bound in [&mut account.doubt, &mut account.promised] {
+                if log.term_at(*bound).is_some_and(|term| term < passed.at.term) {
+                    *bound = 0;
+                }
+            }
+        }
+    }
+
+    /// As much of `wanted` as approvers hold for each voter that is out. It asks them to hold the rest.
+    #[cold]
+    pub(super) fn deposit(&mut self, wanted: Index, env: &dyn Environment, out: &mut Vec<Output>) -> Index {
+        let State { accounts, log, members, me, term, .. } = &mut self.state;
+        let (passed, range, mut through) = (accounts.passed, members.latest().range, wanted);
+        let wanted = log.link_at(wanted).filter(|it| it.at.index > passed.at.index);
+        let is_absent = |it: &&mut Account| it.is_voter && env.deposits_for(it.seat.node);
+        for account in accounts.others.iter_mut().filter(is_absent) {
+            let apart = account.apart.get_or_insert_default();
+            let new = wanted.filter(|it| it.at.index > apart.depositing.max(account.credit));
+            // Only that lets the other drop the tail of an earlier term, should this node fail before they meet.
+            let opened = apart.opening.take_if(|it| passed.at.term >= it.at.term);
+            let opened = opened.map(|it| if it.at > passed.at && log.holds_link(&it) { it } else { passed });
+            if let Some(link) = new.or(opened).filter(|_| !self.is_retiring) {
+                apart.opening = (link.at.term > passed.at.term).then_some(link);
+                if new.is_some() {
+                    // If the two meet before it passes that, its claim must not lower the debt.
+                    (apart.depositing, accounts.asked) = (link.at.index, accounts.asked.max(link.at.index));
+                }
+                let deposit =
+                    Deposit { range, from: me.copy, to: account.seat.copy, term: *term, passed, link };
+                out.push(Output::Deposit(account.seat.node, deposit.into()));
+            }
+            through = through.min(apart.deposited.max(account.credit));
+        }
+        through
+    }
+
+    /// Approvers hold this [`Output::Deposit`].
+    pub fn deposited(
+        &mut self,
+        node: ProcessId,
+        deposit: &Deposit,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let State { accounts, log, me, term, .. } = &mut self.state;
+        let apart = accounts.of(Seat { node, copy: deposit.to }).and_then(|it| it.apart.as_deref_mut());
+        if let Some(apart) = apart.filter(|_| (deposit.from, deposit.term) == (me.copy, *term))
+            && log.holds_link(&deposit.link)
+        {
+            apart.deposited = apart.deposited.max(deposit.link.at.index);
+            self.review(env, out);
+        }
+    }
+
+    /// Whether a restart would find the entries through this one in the log.
+    #[inline]
+    fn has_saved(&self, link: &Link) -> bool {
+        let State { accounts, log, awaits_save, .. } = &self.state;
+        link.at.index <= accounts.synced.max(log.base().index) && log.includes(link) && !awaits_save
+    }
+
+    /// What other copies rely on, and a restart would forget unless the owner keeps it.
+    #[inline]
+    pub fn unsaved(&self, mut keep: impl FnMut(ProcessId, Bond, Deposit)) {
+        let State { accounts, members, me, term, .. } = &self.state;
+        for Account { seat, debt, .. } in &accounts.others {
+            if let Some(&Debt { passed, link, .. }) = debt.as_deref().filter(|it| !self.has_saved(&it.link)) {
+                let range = members.latest().range;
+                keep(
+                    seat.node,
+                    Bond::Debt,
+                    Deposit { range, from: seat.copy, to: me.copy, term: *term, passed, link },
+                );
+            }
+        }
+    }
+
+    /// Whether the owner need no longer keep this, or `None` if it is from or for a copy that this one does not know.
+    pub fn is_done_with(&self, node: ProcessId, bond: Bond, kept: &Deposit) -> Option<bool> {
+        let is_its = |it: &&Account| it.seat == Seat { node, copy: kept.from } && kept.to == self.me().copy;
+        let account = self.state.accounts.others.iter().find(is_its)?;
+        let is_released = match bond {
+            Bond::Claim => {
+                let is_told = account.is_met && account.untold == 0;
+                return Some(is_told && self.state.accounts.passed.at >= kept.link.at);
+            }
+            Bond::Debt => {
+                account.apart.as_ref().is_some_and(|it| it.taken.0 >= kept.link.at) && account.debt.is_none()
+            }
+        };
+        Some(is_released || self.has_saved(&kept.link))
+    }
+}
