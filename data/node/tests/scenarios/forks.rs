@@ -1,5 +1,7 @@
 //! A node that lies tries to make two honest copies back different histories.
 
+use std::collections::BTreeSet;
+
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::{RunPage, Space};
 use countersign_types::report::Kind;
@@ -85,8 +87,7 @@ fn reorder_two_writes(
 }
 
 #[test]
-#[should_panic(expected = "an honest copy has applied another order")]
-fn known_issue_a_lying_leader_spoils_no_copy_that_is_cut_off_from_its_peer_and_from_approvers() {
+fn a_lying_leader_spoils_no_copy_that_is_cut_off_from_its_peer_and_from_approvers() {
     let mut cluster = Cluster::new(3, 1);
     let [leader, honest, other] = cluster.voters();
     cluster.write("a");
@@ -190,17 +191,45 @@ fn a_liar_loses_no_write_while_its_two_peers_are_cut_off_from_each_other() {
     }
 }
 
-/// Once approvers have lost the leader too, no one can tell that from its failure.
+#[test]
+fn a_liar_loses_no_write_if_a_peer_that_went_on_alone_is_then_cut_off_from_all() {
+    let (mut cluster, _) = fork_across_a_cut();
+    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+/// Each honest copy has a router and two approvers on its side of a cut, and the liar reaches first one side and then
+/// the other. To each, the other side looks like a lost site.
+fn fork_across_a_partition() -> (Cluster, ProcessId) {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, liar, _] = cluster.voters();
+    let (approvers, routers) = (cluster.with_role(Role::Approver), cluster.with_role(Role::Router));
+    let side = [leader, approvers[2], approvers[3], routers[1]];
+    let is_across = move |sent: &Sent| side.contains(&sent.from.id) != side.contains(&sent.to);
+    cluster.lose(move |it| if it.touches(liar) { !is_across(it) } else { is_across(it) });
+    cluster.run(8_000);
+    let (backup, progress) = (cluster.disk(liar).image(), cluster.disk(liar).page().read().unwrap());
+    cluster.submit(1, Op::Set { key: bytes("a"), value: bytes("a") });
+    cluster.await_result(1).unwrap();
+    cluster.lose(move |it| is_across(it) && (!it.touches(liar) || it.touches(leader)));
+    cluster.lose_power(liar);
+    cluster.disk(liar).restore(&backup);
+    cluster.disk(liar).page().write(progress).unwrap();
+    cluster.deniers.insert(liar);
+    cluster.start(liar);
+    cluster.run(3 * DEAD_AFTER_MS);
+    (cluster, leader)
+}
+
 #[test]
 #[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_liar_loses_no_write_if_a_peer_that_went_on_alone_is_then_cut_off_from_all() {
-    let (mut cluster, _) = fork_across_a_cut();
+fn known_issue_a_liar_loses_no_write_across_a_cut_that_parts_the_approvers_and_the_routers() {
+    let (mut cluster, _) = fork_across_a_partition();
     assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }
 
 #[test]
 fn copies_that_have_forked_keep_their_writes_and_report_that_when_they_meet() {
-    let (mut cluster, leader) = fork_across_a_cut();
+    let (mut cluster, leader) = fork_across_a_partition();
     cluster.write("b");
     cluster.heal();
     cluster.run_until("it was reported", |it| it.reported.contains(&Kind::WritesDropped));
@@ -240,8 +269,11 @@ fn a_follower_that_lags_costs_a_round_trip_and_is_not_left_out() {
         |sent: &Sent| bodies(sent).iter().any(|it| matches!(it, Body::Raft(RaftMessage::Answer(_))));
     cluster.history.clear();
     cluster.write("k");
-    assert!(cluster.history.iter().any(|sent| is_between_copies(sent, slow, leader) && is_note(sent)));
-    assert!(!cluster.history.iter().any(|sent| sent.touches(other) && is_note(sent)));
+    let notes = cluster.history.iter().filter(|sent| is_note(sent));
+    assert_eq!(
+        BTreeSet::from_iter(notes.map(|it| (it.from.id, it.to))),
+        [(slow, leader), (slow, other)].into()
+    );
 }
 
 fn after_a_write(sends_early: bool) -> Cluster {
@@ -284,11 +316,13 @@ fn followers_sync_a_write_while_its_leader_does_and_say_nothing_until_it_has() {
     assert_eq!((cluster.poll_result(0), notes(&cluster)), (Some(Ok(Reply::One(Value::Ok))), 8));
 }
 
-/// In a small cluster. The clock stands still, so no timer has the leader ask for a note.
+/// In a small cluster. Only the first write waits for a timer, since the clock stands still for the next.
 #[test]
 fn a_write_waits_for_the_disk_of_one_follower_and_not_for_both() {
     for (slow, result) in [(1, Some(Ok(Reply::One(Value::Ok)))), (2, None)] {
         let mut cluster = after_a_write(true);
+        cluster.slow_logs.insert(cluster.voters()[1]);
+        cluster.write("k");
         cluster.slow_logs = cluster.voters()[1..=slow].iter().copied().collect();
         cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
         cluster.deliver_all();

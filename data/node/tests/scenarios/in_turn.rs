@@ -31,23 +31,47 @@ fn assert_is_not_gone(cluster: &mut Cluster, key: &str) {
     assert_ne!(cluster.await_result(0), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }
 
-/// The range has waited for its only honest holder.
+/// The range has waited for its only honest holder. No copy can tell which of the other two lies, so operators say that.
 #[track_caller]
 fn assert_returns_with(cluster: &mut Cluster, [liar, holder]: [ProcessId; 2]) {
     cluster.heal();
     cluster.crash(liar);
     cluster.start(holder);
+    cluster.amend(|charter| {
+        let member = &mut charter.members[usize::from(liar.0)];
+        member.former_keys.push(member.key);
+        member.key = member.key.voided();
+    });
     cluster.run(20_000);
     cluster.assert_holds("a");
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_liar_loses_no_write_when_its_peers_fail_in_turn() {
+fn a_liar_loses_no_write_when_its_peers_fail_in_turn() {
     for (mut cluster, [liar, second, third]) in each_cast() {
         go_on_without(&mut cluster, third);
         deny_a_write(&mut cluster, liar, |cluster| {
             cluster.crash(second);
+            cluster.start(third);
+        });
+        assert_is_not_gone(&mut cluster, "a");
+        assert!(
+            cluster.node(third).unwrap().owing().is_some(),
+            "it does not say so:\n{}",
+            cluster.describe()
+        );
+        assert_returns_with(&mut cluster, [liar, second]);
+    }
+}
+
+#[test]
+fn nor_if_all_the_approvers_restart_in_between() {
+    for (mut cluster, [liar, second, third]) in each_cast().take(2) {
+        go_on_without(&mut cluster, third);
+        deny_a_write(&mut cluster, liar, |cluster| {
+            cluster.crash(second);
+            cluster.run(3_000);
+            cluster.with_role(Role::Approver).into_iter().for_each(|it| cluster.restart(it));
             cluster.start(third);
         });
         assert_is_not_gone(&mut cluster, "a");
@@ -70,8 +94,7 @@ fn an_honest_range_and_its_new_child_serve_after_failures_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "a liar could deny it")]
-fn known_issue_a_node_that_is_cut_off_from_a_peer_and_from_approvers_backs_no_write() {
+fn a_node_that_is_cut_off_from_a_peer_and_from_approvers_backs_no_write() {
     for hidden_from in 2..=4 {
         for (mut cluster, [liar, second, third]) in each_cast() {
             let far = [&cluster.with_role(Role::Approver)[..hidden_from], &[third]].concat();
@@ -87,8 +110,7 @@ fn known_issue_a_node_that_is_cut_off_from_a_peer_and_from_approvers_backs_no_wr
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_no_kind_of_restart_forgets_a_noted_write() {
+fn no_kind_of_restart_forgets_a_noted_write() {
     let restarts: [fn(&mut Cluster, ProcessId); 3] = [
         |it, node| it.crash(node),
         |it, node| {
@@ -116,8 +138,7 @@ fn known_issue_no_kind_of_restart_forgets_a_noted_write() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_crash_forgets_no_write_that_the_copy_had_promised_before_its_sync() {
+fn a_crash_forgets_no_write_that_the_copy_had_promised_before_its_sync() {
     for (mut cluster, [liar, second, third]) in each_cast().take(2) {
         cluster.slow_logs.insert(third);
         deny_a_write(&mut cluster, liar, |cluster| {
@@ -151,8 +172,7 @@ fn lose_the_disk_of(
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_was_out_for() {
+fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_was_out_for() {
     for (mut cluster, cast @ [.., third]) in each_cast() {
         go_on_without(&mut cluster, third);
         lose_the_disk_of(&mut cluster, cast, |cluster| cluster.start(third));
@@ -160,8 +180,7 @@ fn known_issue_a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_was_out_
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_noted_before_it_restarted() {
+fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_noted_before_it_restarted() {
     for (mut cluster, cast @ [.., third]) in each_cast().take(2) {
         cluster.lose(move |sent| sent.to == third && has_entries(sent));
         lose_the_disk_of(&mut cluster, cast, |cluster| {

@@ -144,8 +144,7 @@ fn a_restart_loses_no_noted_write_while_approvers_hear_its_holder() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_restart_loses_no_noted_write_that_a_liar_denies_while_its_holder_is_down() {
+fn a_restart_loses_no_noted_write_that_a_liar_denies_while_its_holder_is_down() {
     assert_ne!(read_after_a_restart(false), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }
 
@@ -205,8 +204,17 @@ fn an_emptied_copy_takes_back_no_claim_in_a_later_term() {
 
 impl Cluster {
     pub fn sign_for_missing_writes(&mut self) {
-        let tickets = self.voters().map(|node| Some((node, self.node(node)?.owing()?.0)));
-        self.amend(|charter| charter.vouched_starts = tickets.into_iter().flatten().collect());
+        let nodes = self.with_role(Role::Node).into_iter();
+        let tickets = nodes.filter_map(|node| Some((node, self.node(node)?.owing()?.0))).collect();
+        self.amend(|charter| charter.vouched_starts = tickets);
+    }
+
+    /// It has missed them, but approvers have told it of them, so it waits until operators sign for that too.
+    #[track_caller]
+    pub fn give_up_writes_missed_by(&mut self, laggard: ProcessId) {
+        self.run_until("it said that it waits", |it| it.node(laggard).unwrap().owing().is_some());
+        self.run(5_000);
+        self.sign_for_missing_writes();
     }
 }
 

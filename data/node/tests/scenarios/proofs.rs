@@ -18,6 +18,7 @@ use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::claims::is_claim;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Host, Sent, bytes};
 use crate::stops::{assert_waits, carries_mark, is_health_with, is_ready};
 
@@ -224,17 +225,22 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     cluster.run(100);
     cluster.stop(node);
     let stopped = cluster.disk(node).image();
-    let hidden = [&cluster.with_role(Role::Approver)[..], &[new]].concat();
-    let unseen = hidden.clone();
+    let unseen = [&cluster.with_role(Role::Approver)[..], &[new]].concat();
     cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
-    cluster.lose(move |sent| is_health_with(sent, node, &unseen));
+    // No router hears the approvers either, so both the node and the new voter go on without them, and each other.
+    let is_unseen = move |sent: &Sent| {
+        is_health_with(sent, node, &unseen)
+            || (is_claim(sent) && (sent.touches(node) || sent.touches(new)))
+            || matches!(sent.message, Message::Health(HealthMessage::KeyCount(_)))
+    };
+    cluster.lose(is_unseen.clone());
     cluster.start(node);
     cluster.run(2_000);
     cluster.move_off(leaving);
     cluster.run(2_000);
     let early =
         Vec::from_iter(cluster.history.iter().filter(|it| it.to == node && has_append(it)).map(as_synced));
-    cluster.lose(move |sent| is_health_with(sent, node, &hidden) || sent.touches(new));
+    cluster.lose(move |sent| is_unseen(sent) || sent.touches(new));
     cluster.write("c");
 
     cluster.lose_power(node);
@@ -343,6 +349,7 @@ fn merge_after_dropping_a_write(splits: usize) -> (Cluster, ProcessId, RangeId) 
     cluster.disk(forgetful).restore(&backup);
     cluster.heal();
     cluster.start_on_operators_word(forgetful);
+    cluster.give_up_writes_missed_by(behind);
     cluster.run_until("it was replaced", |it| it.map().ranges_on(dark).is_empty());
     cluster.decide(&Entry::Unpin(
         cluster.keys.decision(cluster.map().charter(), Unpin { ranges: vec![FIRST, upper] }),

@@ -4,6 +4,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage::{Heartbeat, HeartbeatAck, Witnessed};
 use countersign_types::{Message, ProcessId, Role};
 
+use crate::claims::is_claim;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
 
 pub fn is_ready(cluster: &Cluster, node: ProcessId) -> bool {
@@ -18,8 +19,10 @@ pub fn assert_waits(cluster: &mut Cluster, node: ProcessId) {
 }
 
 /// With no health messages, no one remembers how far a disk has come, and no approver records a start.
+/// Claims and deposits say nothing of starts or disks, and no write goes without them beside a silent voter.
 pub fn is_health_with(sent: &Sent, node: ProcessId, others: &[ProcessId]) -> bool {
     matches!(sent.message, Message::Health(_))
+        && !is_claim(sent)
         && sent.touches(node)
         && others.iter().any(|&id| sent.touches(id))
 }

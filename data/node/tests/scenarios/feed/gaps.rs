@@ -131,6 +131,7 @@ fn going_on_from_an_old_disk_on_operators_word_is_a_gap() {
     fed.disk(old).restore(&backup);
     fed.lose(|_| false);
     fed.start_on_operators_word(old);
+    fed.give_up_writes_missed_by(behind);
     fed.feed_for(3 * DEAD_AFTER_MS);
     fed.assert_gap(GapReason::Overruled);
 }

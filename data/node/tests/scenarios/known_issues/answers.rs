@@ -36,36 +36,51 @@ fn known_issue_two_nodes_cannot_alter_a_range_that_they_share() {
 }
 
 /// The leader and one follower acknowledge a write to `a`, and lose power at once. The disks of `old` lose the write.
-fn lose_a_write_from(cluster: &mut Cluster, old: &[ProcessId]) {
+fn lose_a_write_from(cluster: &mut Cluster, old: &[ProcessId], hear_approvers: bool) {
     let [leader, follower, behind] = cluster.voters();
     let backups: Vec<_> = old.iter().map(|&node| cluster.disk(node).image()).collect();
-    cluster.lose(move |sent| sent.touches(behind));
+    let away = if hear_approvers { Vec::new() } else { cluster.with_role(Role::Approver) };
+    cluster.lose(move |sent| sent.touches(behind) || away.iter().any(|&id| sent.touches(id)));
     cluster.write("a");
     [leader, follower].into_iter().for_each(|node| cluster.lose_power(node));
     old.iter().zip(&backups).for_each(|(&node, backup)| cluster.disk(node).restore(backup));
     cluster.heal();
 }
 
-#[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_machine_that_is_put_back_with_its_memory_is_not_believed() {
+fn put_a_machine_back(hear_approvers: bool) {
     let mut cluster = Cluster::new(3, 1);
     let [_, node, _] = cluster.voters();
     let progress = cluster.disk(node).page().read().unwrap();
-    lose_a_write_from(&mut cluster, &[node]);
+    lose_a_write_from(&mut cluster, &[node], hear_approvers);
     cluster.disk(node).page().write(progress).unwrap();
     cluster.start(node);
     assert_not_lost(&mut cluster, "a");
 }
 
+fn vouch_for_a_disk_that_ignored_flushes(hear_approvers: bool) {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, node, _] = cluster.voters();
+    lose_a_write_from(&mut cluster, &[node], hear_approvers);
+    cluster.start_on_operators_word(node);
+    assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+fn neither_a_machine_that_is_put_back_nor_a_wrong_vouch_loses_a_write_that_approvers_know_of() {
+    put_a_machine_back(true);
+    vouch_for_a_disk_that_ignored_flushes(true);
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is gone")]
+fn known_issue_a_machine_that_is_put_back_with_its_memory_is_not_believed() {
+    put_a_machine_back(false);
+}
+
 #[test]
 #[should_panic(expected = "an acknowledged write is gone")]
 fn known_issue_vouching_for_a_disk_that_ignored_flushes_loses_no_write() {
-    let mut cluster = Cluster::new(3, 1);
-    let [_, node, _] = cluster.voters();
-    lose_a_write_from(&mut cluster, &[node]);
-    cluster.start_on_operators_word(node);
-    assert_not_lost(&mut cluster, "a");
+    vouch_for_a_disk_that_ignored_flushes(false);
 }
 
 #[test]
@@ -73,7 +88,7 @@ fn known_issue_vouching_for_a_disk_that_ignored_flushes_loses_no_write() {
 fn known_issue_two_old_disks_in_one_range_are_not_believed() {
     let mut cluster = Cluster::new(3, 1);
     let [old @ .., _] = cluster.voters();
-    lose_a_write_from(&mut cluster, &old);
+    lose_a_write_from(&mut cluster, &old, true);
     old.into_iter().for_each(|node| cluster.start(node));
     assert_not_lost(&mut cluster, "a");
 }
@@ -83,7 +98,7 @@ fn known_issue_two_old_disks_in_one_range_are_not_believed() {
 fn known_issue_a_rebuild_from_the_last_copy_loses_no_write() {
     let mut cluster = Cluster::new(5, 1);
     let [lost @ .., survivor] = cluster.voters();
-    lose_a_write_from(&mut cluster, &[]);
+    lose_a_write_from(&mut cluster, &[], true);
     rebuild(&mut cluster, &lost, survivor);
     assert_not_lost(&mut cluster, "a");
 }
