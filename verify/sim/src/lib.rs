@@ -70,6 +70,9 @@ pub enum Mode {
     Liar,
     /// It also shows different nodes different logs, and lies in votes and promises, while one other node at a time fails.
     Forks,
+    /// The same, while any of the other nodes fail together or in turn, get new keys, and are cut off from each other and
+    /// from approvers.
+    Partings,
     /// Only crashes, power losses, pauses, partitions and outages of hours, with no operator. Ranges must serve in time.
     Outages,
     /// The same in three sites, of which one at a time is lost.
@@ -82,6 +85,12 @@ pub enum Mode {
     Sectors,
     /// As the first, but clients also send pipelines of RESP.
     Resp,
+}
+
+impl Mode {
+    fn forks(self) -> bool {
+        matches!(self, Self::Forks | Self::Partings)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,7 +127,7 @@ pub fn run_without_payments(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -
 fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
     let mode = world.mode;
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        if matches!(mode, Mode::Liar | Mode::Forks) {
+        if matches!(mode, Mode::Liar | Mode::Forks | Mode::Partings) {
             world.scenario.lying_node =
                 Some(scenario::pick(&mut world.random, &world.scenario.with_role(Role::Node)));
         }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use countersign_types::{Charter, ProcessId, PublicKey, Role, SecretKey};
 use rand::RngExt;
 
-use crate::Verdict;
 use crate::scenario::pick;
 use crate::world::World;
+use crate::{Mode, Verdict};
 
 /// A key that its process takes once the log has it.
 pub struct Rotation {
@@ -34,10 +34,14 @@ impl World<'_> {
             self.operator.later_keys.push(key);
             self.note("new key: operator", format_args!(""));
             self.submit_charter(charter);
-        } else if !self.harm.lost.contains(&id) && (role != Node || self.scenario.lying_node.is_none()) {
-            // Beside a liar, a node's restart would be a second failure.
+        } else if !self.harm.lost.contains(&id) && (role != Node || self.may_restart(id)) {
             self.rotate_key(id, false);
         }
+    }
+
+    /// Beside a liar, a node's restart is one more failure.
+    fn may_restart(&self, node: ProcessId) -> bool {
+        self.scenario.lying_node.is_none_or(|liar| self.mode == Mode::Partings && node != liar)
     }
 
     pub fn rotate_key(&mut self, id: ProcessId, replaces_host: bool) {

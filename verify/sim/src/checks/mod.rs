@@ -25,8 +25,8 @@ use countersign_types::wire::image::{ImageNote, Offer};
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Signed};
 
+use crate::Verdict;
 use crate::world::World;
-use crate::{Mode, Verdict};
 
 impl World<'_> {
     /// Looks at a message as its sender's program made it, before any lie or loss.
@@ -87,7 +87,7 @@ impl World<'_> {
     /// No honest process is accused, and no sound disk or copy is called bad.
     fn check_notice(&mut self, notice: &Signed<Notice>) -> Verdict {
         // Others pass on what the liar signs, and from another history it sees honest copies as forgers.
-        if self.mode == Mode::Forks && self.scenario.lying_node == Some(notice.signer) {
+        if self.mode.forks() && self.scenario.lying_node == Some(notice.signer) {
             return Ok(());
         }
         let report = &notice.value.report;

@@ -11,8 +11,8 @@ use countersign_types::wire::replica::{Action, Body, Note, Summary};
 use countersign_types::{CopyId, Hash, ProcessId, RangeId, Role, Span, Version};
 
 use super::Log;
+use crate::Verdict;
 use crate::world::World;
-use crate::{Mode, Verdict};
 
 /// The most steps that one order takes, and the most if it changes which voter is to leave.
 const MAX_STEPS: Version = 3;
@@ -282,7 +282,7 @@ impl World<'_> {
                 ));
                 shapes.push(view.shape.clone());
             }
-            let liar = self.scenario.lying_node.filter(|_| self.mode == Mode::Forks);
+            let liar = self.scenario.lying_node.filter(|_| self.mode.forks());
             let has_seated = |liar| history.shapes.values().any(|shape| shape.seat_of(liar).is_some());
             let are_votes_false = liar.is_some_and(has_seated);
             if history.check_raft(&view, process.life, are_votes_false)? {

@@ -1,8 +1,7 @@
 //! What goes wrong with honest nodes while another lies.
 //!
-//! The promise holds unless two honest copies of a range have both failed since they last met. So one node at a time is
-//! the victim, and another follows only after a calm. No link between honest nodes is cut, since each end would then
-//! find the other silent.
+//! In [`Mode::Forks`](crate::Mode::Forks) one node at a time is the victim, and another follows only after a calm. In
+//! [`Mode::Partings`](crate::Mode::Partings) all are. Routers always hear the approvers, since the promise rests on that.
 
 use countersign_types::{ProcessId, Role};
 use rand::RngExt;
@@ -12,10 +11,39 @@ use crate::world::World;
 use crate::{SECOND, Verdict};
 
 impl World<'_> {
+    pub fn honest_nodes(&self) -> Vec<ProcessId> {
+        self.scenario.with_role(Role::Node).into_iter().filter(|&node| !self.scenario.lies(node)).collect()
+    }
+
+    /// One more fault, or the end of some, whatever else is wrong already.
+    pub fn part_honest_nodes(&mut self) -> Verdict {
+        let honest = self.honest_nodes();
+        let [node, peer] = [(); 2].map(|()| pick(&mut self.random, &honest));
+        let mut others = vec![peer];
+        match self.random.random_range(0..8) {
+            0 | 1 => {
+                self.trace(format_args!("* the cuts end"));
+                self.network.cuts.clear();
+                return self.relieve(node);
+            }
+            2 | 3 => {}
+            4 => {
+                let approvers = self.scenario.with_role(Role::Approver).into_iter();
+                others.extend(approvers.filter(|_| self.random.random_ratio(2, 3)));
+            }
+            _ => return self.trouble_victim(node),
+        }
+        let (outward, inward) =
+            pick(&mut self.random, &[(true, true), (true, true), (true, false), (false, true)]);
+        self.note("cuts beside a liar", format_args!("{node:?} from {others:?}, out {outward}, in {inward}"));
+        self.harm.expect_deaths(self.time + 20 * SECOND);
+        self.network.cut(&[node], &others, outward, inward);
+        Ok(())
+    }
+
     /// Chooses who may fail next, if anyone.
     pub fn next_victim(&mut self, last: Option<ProcessId>) -> Verdict<Option<ProcessId>> {
-        let mut honest = self.scenario.with_role(Role::Node);
-        honest.retain(|&node| !self.scenario.lies(node));
+        let honest = self.honest_nodes();
         if let Some(last) = last {
             self.relieve(last)?;
             self.run_for(self.scenario.dead_after() + SECOND)?;

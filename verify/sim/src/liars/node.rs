@@ -9,6 +9,7 @@ use countersign_types::seal::Tag;
 use countersign_types::sessions::{Sessions, Shedding};
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::health::{Fitness, HealthMessage};
+use countersign_types::wire::history::Parcel;
 use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, Matched, Note, ReplicaMessage, spell_confirmation};
@@ -91,11 +92,11 @@ impl World<'_> {
         // A node that has just started counts as a second failure.
         self.run_for(self.scenario.dead_after() + SECOND)?;
         self.harm.storming = true;
-        let (forks, mut victim) = (self.mode == Mode::Forks, None);
+        let (forks, parts, mut victim) = (self.mode.forks(), self.mode == Mode::Partings, None);
         for _ in 0..self.random.random_range(2..=4) {
             if forks {
                 self.lies.node.tells.clear();
-                victim = self.next_victim(victim)?;
+                victim = if parts { None } else { self.next_victim(victim)? };
             }
             // Most of the plain lies stop a range, which then has no writes to lose.
             let one_in = if forks { 12 } else { 3 };
@@ -113,12 +114,16 @@ impl World<'_> {
                 if let Some(victim) = victim.filter(|_| self.random.random_ratio(1, 3)) {
                     self.trouble_victim(victim)?;
                 }
+                if parts && self.random.random_ratio(1, 3) {
+                    self.part_honest_nodes()?;
+                }
                 let gap = self.random.random_range(0..300 * MS);
                 self.run_for(gap)?;
             }
             self.end_twins();
         }
-        victim.into_iter().try_for_each(|victim| self.relieve(victim))?;
+        let victims = if parts { self.honest_nodes() } else { Vec::from_iter(victim) };
+        victims.into_iter().try_for_each(|victim| self.relieve(victim))?;
         (self.lies.node.tells, self.harm.storming, self.network) = (Vec::new(), false, Network::default());
         self.retire(liar)?;
         // If it is still there, it has an empty disk and the honest program.
@@ -255,6 +260,14 @@ impl World<'_> {
 
     fn twist_health(&mut self, mut message: HealthMessage) -> HealthMessage {
         match &mut message {
+            // It gets its receipts, and leaves nothing that would give it away.
+            HealthMessage::Deposit(parcels) if self.mode == Mode::Partings => {
+                self.tally.add("lie: empty deposit", 1);
+                for parcel in parcels {
+                    let empty = Parcel { deposits: Vec::new(), ..parcel.value.clone() };
+                    *parcel = self.scenario.identity(parcel.signer).sign(empty);
+                }
+            }
             HealthMessage::Lease { lease, .. } if self.lies.node.tells.contains(&Lie::FalseHealth) => {
                 self.tally.add("lie: false lease", (!lease.listed.is_empty()).into());
                 lease.listed.clear();

@@ -39,7 +39,7 @@ impl World<'_> {
         }
         let shown = self.lies.shown.0.get(&range).copied().unwrap_or_default();
         match &mut message {
-            Promise(promise) => (promise.link, promise.is_synced) = (shown, true),
+            Promise(promise) => promise.link = shown,
             Ask(ask) => {
                 self.falsify(&mut ask.claim, shown);
                 ask.claim.has_forgotten = self.random.random();
