@@ -78,7 +78,7 @@ fn a_long_tail_is_set_aside_over_several_turns_and_none_of_it_is_missed() {
     );
     let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("v".into()) }];
     let set = Action::Run(Written { client, clock_ms: 0, effects }, run);
-    rig.is_seconded = false;
+    (rig.is_seconded, rig.is_noted) = (false, false);
     (0..10).for_each(|_| assert_eq!(rig.offer(1, &set, 2_000), 2_000));
     let (after, entry) = (rig.copy().applied, Entry::new(Position { term: 2, index: 2 }, Default::default()));
     let slice = Slice { after, entries: vec![entry].into(), commit: 1, held: 0, oldest: false };

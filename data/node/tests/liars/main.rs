@@ -51,6 +51,8 @@ struct Rig {
     now: Now,
     /// The other voters promise whatever it does, so that it passes every entry that it takes.
     is_seconded: bool,
+    /// They note what it asks them to, once it has found their promises late.
+    is_noted: bool,
 }
 
 fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> Node {
@@ -81,14 +83,15 @@ fn bodies(messages: Vec<Message>) -> Vec<Body> {
 }
 
 /// What a copy replies that has the same history as the sender: it returns each promise, and notes all that it is asked to.
-fn agree(message: &Message, promises: bool) -> Option<ReplicaMessage> {
+fn agree(message: &Message, promises: bool, takes_notes: bool) -> Option<ReplicaMessage> {
     let Message::Replica(ReplicaMessage::Notes { head, notes, .. }) = message else { return None };
     let reply = |Note { range, from, to, term, body }| {
         let reply = match body {
             Body::Raft(promise @ RaftMessage::Promise(_)) if promises => promise,
             Body::Raft(RaftMessage::Ask(ask)) => {
                 let Claim { passed, asked, doubt, .. } = ask.claim;
-                let (noted, owed) = (asked.unwrap_or(passed), doubt.unwrap_or_default());
+                let (noted, owed) =
+                    (asked.filter(|_| takes_notes).unwrap_or(passed), doubt.unwrap_or_default());
                 RaftMessage::Answer(
                     Answer {
                         nonce: ask.nonce,
@@ -137,6 +140,7 @@ impl Rig {
             shape,
             now,
             is_seconded: true,
+            is_noted: true,
         };
         // Every other node is in its start 0.
         let start = NewStart { id: 0, replaces: rig.node.start_id(), since: Some(0) };
@@ -222,7 +226,9 @@ impl Rig {
         self.node.flush(self.now, &mut out).unwrap();
         self.disk.complete_all();
         let replies = Vec::from_iter(
-            out.messages.iter().filter_map(|(to, it)| Some((to.id, agree(it, self.is_seconded)?))),
+            out.messages
+                .iter()
+                .filter_map(|(to, it)| Some((to.id, agree(it, self.is_seconded, self.is_noted)?))),
         );
         let mut sent = Vec::from_iter(out.messages.into_iter().map(|(_, message)| message));
         replies.into_iter().for_each(|(from, reply)| sent.extend(self.send(from, reply)));

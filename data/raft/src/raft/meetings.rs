@@ -332,6 +332,10 @@ impl<C: Change> Raft<C> {
             account.doubt = account.doubt.min(log.last_within(answer.owed));
             (is_current, account.is_gone, account.is_forgiven) = (question.is_latest, false, false);
             account.take_witness(answer.witness, log);
+            // The same as for a claim that its log contradicts. Only a hash can show that of a longer log.
+            if answer.witness.at.index > 0 && log.contradicts(&answer.witness) {
+                account.doubt = 0;
+            }
             if !std::mem::replace(&mut account.is_met, true) {
                 account.entrust(answer.noted, log);
                 account.noted_before = if is_lost { answer.noted.at.index } else { 0 };

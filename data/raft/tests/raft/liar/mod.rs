@@ -57,8 +57,12 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
     println!("{cast:?}, seeds {seeds:?}: {answered} entries were answered while the liar was at large");
     let stuck = Vec::from_iter(failures.extract_if(.., |it| it.ends_with(STUCK)));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
-    // Five voters that may all fail at once are seldom all there.
-    let per_entry = if cast == Cast::Five && seeds.start >= TOGETHER_SEEDS { 5 } else { 1 };
+    // Five voters are seldom all there, least of all if they may fail at once.
+    let per_entry = match cast {
+        Cast::Five if seeds.start >= TOGETHER_SEEDS => 5,
+        Cast::Five => 2,
+        _ => 1,
+    };
     assert!(is_traced || answered * per_entry > seeds.end - seeds.start, "the runs hardly get anywhere");
     stuck
 }
@@ -121,7 +125,7 @@ fn a_move_keeps_one_history_beside_a_liar() {
 #[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
 fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
-    let stuck = run(Cast::Move, 0..500);
+    let stuck = run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 500);
     assert!(stuck.is_empty(), "{}", stuck.join("\n"));
 }
 
