@@ -313,7 +313,7 @@ impl Heartbeats {
         self.suspects.insert(approver, (env.now(), suspects));
         let confirmed =
             self.suspects[&approver].1.iter().filter(|&&node| self.accusers(node) >= ENOUGH_APPROVERS);
-        confirmed.for_each(|&node| env.peers.probe(node));
+        confirmed.for_each(|&node| env.peers.probe_for_approvers(node));
     }
 
     /// If it changes, the ranges that this node leads may have a better leader.

@@ -25,6 +25,8 @@ const LOOP_RETURNS: u32 = 3;
 struct State {
     wanted: bool,
     suspected: bool,
+    /// It is pinged only for the approvers' sake. Nothing here waits for it, so its silence holds nothing up.
+    is_stranger: bool,
     /// The next ping is due soon, even if the node has long been silent.
     is_urgent: bool,
     pinged_at: Option<Millis>,
@@ -290,12 +292,20 @@ impl Peers {
 
     pub fn add_partner(&mut self, node: ProcessId) {
         let pinged_at = self.entry(node).pinged_at;
+        self.entry(node).is_stranger = false;
         self.partners.insert((pinged_at, node));
     }
 
     pub fn probe(&mut self, node: ProcessId) {
         self.entry(node).wanted = node != self.me;
         self.watched.insert(node);
+    }
+
+    /// Approvers miss the node, and want every other's word on it.
+    pub fn probe_for_approvers(&mut self, node: ProcessId) {
+        let pinged_at = self.entry(node).pinged_at;
+        self.entry(node).is_stranger = !self.partners.contains(&(pinged_at, node));
+        self.probe(node);
     }
 
     pub fn hurry(&mut self, node: ProcessId) {
@@ -446,11 +456,13 @@ impl Peers {
         let routine = overdue.filter(|(_, node)| !self.watched.contains(node));
         let routine = routine.take_while(|(at, _)| at.is_none() || self.routine_pings.take(now, pace, 1));
         due.extend(routine.map(|&(at, node)| (true, at, node)));
-        let is_expected = |node: &ProcessId| self.get(*node).is_some_and(|it| !it.is_dead && !it.is_retired);
+        let is_expected = |node: &ProcessId| {
+            self.get(*node).is_some_and(|it| !(it.is_dead || it.is_retired || it.is_stranger))
+        };
         let silent = Vec::from_iter(self.silent().filter(is_expected));
         self.silent_count = (silent.len() - self.lost_with_a_site(&silent)) as u64;
         // A failover waits for a first probe. The rest take turns.
-        due.sort_unstable();
+        due.sort_unstable_by_key(|&it @ (.., node)| (self.states[usize::from(node.0)].is_stranger, it));
         due.truncate(self.pings.available(now, PINGS) as usize);
         self.pings.charge(now, PINGS, due.len() as u64);
         for &(_, pinged_at, node) in &due {

@@ -157,3 +157,21 @@ fn a_large_cluster_repeats_an_unanswered_ping_less_often() {
     };
     assert_eq!([30, 200].map(pings), [4, 1]);
 }
+
+#[test]
+fn nodes_that_were_added_and_never_started_stretch_no_timeout_and_take_no_partners_ping() {
+    let (mut peers, partner) = (Peers::new(ProcessId(0)), ProcessId(1));
+    peers.add_partner(partner);
+    let (mut pinged, mut heard_at) = (BTreeSet::new(), 0);
+    for now in (0..20_000).step_by(20) {
+        (2..2_000).for_each(|node| peers.probe_for_approvers(ProcessId(node)));
+        let due = peers.tick(now);
+        if due.contains(&partner) {
+            peers.hear(partner, true, false, now);
+            heard_at = now;
+        }
+        pinged.extend(due);
+        assert!(now - heard_at <= 2 * PROBE_MS && peers.patience(400) == 400, "at {now}");
+    }
+    assert_eq!(pinged.len(), 1_999);
+}
