@@ -188,7 +188,7 @@ impl Approver {
             (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
                 let (nonce, head) = (heartbeat.nonce, chain.head());
                 chain.note_head(now, from, heartbeat.head, out);
-                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.map());
+                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.ledger().lineage());
                 let suspects = self.watch.suspects().to_vec();
                 // Before the record of its start, which lets its copies recover.
                 out.send_any(from, self.depot.offer(from.id));

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use countersign_chain::Saved;
+use countersign_chain::{Lineage, Saved};
 use countersign_rules::Map;
 use countersign_types::disk::Files;
 use countersign_types::starts::StartId;
@@ -118,9 +118,9 @@ impl Watch {
         now: Now,
         from: ProcessId,
         heartbeat: Heartbeat,
-        map: &Map,
+        lineage: &Lineage,
     ) -> Option<Signed<DiskMark>> {
-        let charter = map.charter();
+        let charter = lineage.newest();
         let Heartbeat { healthy, mark, silences, cut_off, mut stats, .. } = heartbeat;
         let node = self
             .nodes
@@ -146,8 +146,10 @@ impl Watch {
 
         // Checking every mark would be costly, so one is checked only when the node may be behind it.
         let is_ahead = |kept: &Signed<DiskMark>| mark.as_ref().is_none_or(|mark| mark.value < kept.value);
-        let is_genuine =
-            |kept: &Signed<_>| kept.signer == from && kept.was_ever_authentic(&map.cluster(), charter);
+        let is_genuine = |kept: &Signed<_>| {
+            kept.signer == from
+                && (kept.was_ever_authentic(&lineage.cluster(), charter) || lineage.was_signed(kept))
+        };
         if self.marks.get(&from).is_some_and(|kept| is_ahead(kept) && !is_genuine(kept)) {
             tracing::warn!(
                 node = charter.name(from),
@@ -265,6 +267,8 @@ impl Watch {
 #[cfg(test)]
 mod tests {
     use countersign_memory::MemoryDisk;
+    use countersign_testbed::{self as testbed, Testbed};
+    use countersign_types::block::Succession;
 
     use super::*;
 
@@ -279,6 +283,23 @@ mod tests {
         assert!(watch.hears(now, id));
         watch.note_link_down(router);
         assert!(!watch.hears(now, id));
+    }
+
+    #[test]
+    fn a_disks_mark_still_counts_when_charters_have_dropped_its_key() {
+        let genesis = testbed::genesis(4, 4, 1);
+        let (bed, mut lineage) = (Testbed::from_genesis(&genesis), Lineage::new(&genesis));
+        let mut watch = Watch::open(ProcessId(0), &mut MemoryDisk::new(0).files());
+        let (now, node) = (Now { steady_ms: 0, unix_ms: 0 }, ProcessId(0));
+        let mark = Some(bed.identity(node).sign(DiskMark { epoch: 0, synced: 900 }));
+        watch.note_heartbeat(now, node, Heartbeat { mark: mark.clone(), ..Heartbeat::default() }, &lineage);
+        for is_listed in [true, false] {
+            let mut next = lineage.newest().successor();
+            next.members[0].former_keys = Vec::from_iter(is_listed.then_some(next.members[0].key));
+            next.members[0].key = testbed::key(&is_listed.to_string()).public();
+            lineage.admit(Succession::Amendment(bed.endorse(next))).unwrap();
+        }
+        assert_eq!(watch.note_heartbeat(now, node, Heartbeat::default(), &lineage), mark);
     }
 
     #[test]

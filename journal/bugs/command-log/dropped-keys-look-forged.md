@@ -12,4 +12,8 @@
 
 **Cost.** 36 bytes of memory in each process for each dropped key.
 
-**Left.** On a very busy machine the first script still left its key unserved in two runs of ten, and failed its set-up in one. It stays open. Checks that have only a charter, as of a link's greeting and of a disk's mark, still do not know such a key.
+**And then.** The first script still failed now and then, [for another cause](../replication/unstarted-nodes-stretch-timeouts.md).
+An approver also forgot a disk's mark that such a key had signed, and a node took one for forged. Both now ask the lineage too (`a_disks_mark_still_counts_when_charters_have_dropped_its_key`, which failed before).
+We first had the node ask only the lineage. An emptied node's is still empty, so it accused honest approvers, which the simulator's first seeds showed.
+
+A link's greeting refuses such a key as unknown, where it refuses a listed one as replaced.
