@@ -37,7 +37,18 @@ In each, going on would be wrong in a run that the waiting copy cannot tell from
 
 | The wait | The other run |
 |---|---|
-| A key changed while a voter is down | The only holder forged the entry with the old key |
 | A rebuilt range's voter was declared dead, and another is down | The other began the range meanwhile, and took writes |
 | The only voter that answers joined during a clean stop | The disk is a backup, and a later start made promises that only the silent voter saw |
 | A node is not let back while two approvers and a voter are down | Its disk is later put back to before that, and still proves that the peer was shut out |
+| A key changed while a voter is down | The only holder has the old key, and sealed the entry itself. Keeping the old key's secrets on the disk would let a stolen key count for as long as its node stays down |
+| A voter dies while another has the range's rows on a bad sector | The one readable copy is altered in those rows |
+| Two holders differ in more than 256 rows, and the third needs an image | Any row beyond the list is wrong on the source. A longer list only moves the bound, and each settlement makes room |
+| A key is wrong on the leader while both followers' reads hang | It is right, and they are slow. No second copy can read it |
+
+## Waits that were weighed and kept
+
+| The wait | The idea | Why not |
+|---|---|---|
+| A voter that needs an image waits for a cut link | Relay the far voter's manifest through the leader, under a tag | That end of the cut confirms and applies nothing until the link is mended, so its image would stand in for no one. It needs every note relayed |
+| A disk from before a split holds up the child while the parent waits for a silent voter | Let the child's image take the upper keys | The parent's copy would be whole no longer, and it may be the survivor that a rebuild needs |
+| A rebuilt range's voter was declared dead, and another is down | Pass the other if the map never had this node dead without it | Two nodes that fail together are declared dead in either order, so it ends half of such waits at most |

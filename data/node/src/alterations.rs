@@ -26,6 +26,12 @@ impl Node {
         self.executor.services.store.unstored_locks()
     }
 
+    /// The copy gives up its data, as when a comparison has found it altered.
+    pub fn discard_data(&mut self, range: RangeId) {
+        self.executor
+            .call(range, |replica, turn| replica.state.raft.discard_data(turn.env, &mut turn.out.raft));
+    }
+
     pub fn resolved_mut(&mut self, range: RangeId) -> Option<&mut Resolved> {
         Some(&mut self.executor.replicas.get_mut(range)?.state.summary.resolved)
     }

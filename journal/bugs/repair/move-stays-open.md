@@ -9,4 +9,6 @@
 
 **Test.** The script `image-needs-an-entry-that-only-its-taker-can-commit`.
 
-**Left.** A voter that also restarts in between has forgotten its promise. That is a third fault in one range.
+**And then.** A voter that also restarted in between had forgotten its promise. It now takes the commit that a holder names in its offer, passes those entries again, and so tells the leader. `a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_data` failed before.
+
+That test loses the comparisons, since one that the leader happens to begin ends the wait too. Our first fix had the leader resign, which was more than is needed.

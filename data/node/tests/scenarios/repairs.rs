@@ -17,6 +17,7 @@ use countersign_types::{Message, Millis, ProcessId, Role, Standing};
 use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 use crate::congestion::Queues;
+use crate::stalls::has_note;
 
 pub fn asks_to_begin(sent: &Sent) -> bool {
     let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
@@ -376,4 +377,37 @@ fn no_copy_moves_back_to_a_node_that_still_has_its_bad_sector() {
     cluster.restart(bad);
     cluster.run(15 * dead_after_ms);
     assert!(cluster.map().copies_on(bad) > 0);
+}
+
+/// The learner applies a write on a follower's word that the leader never gets, since that follower then is found altered, and restarts.
+#[test]
+fn a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_data() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, altered, lost], learner) = (cluster.voters(), cluster.spare());
+    let is_consent = |sent: &Sent| has_note(sent, |it| matches!(it, Body::Consent { version: 1.., .. }));
+    cluster.outrun_the_logs("a");
+    cluster.lose(is_consent);
+    cluster.crash(lost);
+    cluster.run_until("it had its image", |it| it.copy(learner, FIRST).is_some_and(|copy| copy.ready));
+    cluster.run(1_000);
+    cluster.lose(move |sent| {
+        is_consent(sent)
+            || ((sent.from.id, sent.to) == (altered, leader) && matches!(sent.message, Message::Replica(_)))
+    });
+    cluster.submit(1, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.run(60);
+    cluster.restart(learner);
+    let applied = |it: &Cluster, node| it.copy(node, FIRST).unwrap().applied.index;
+    cluster.run_until("the learner was ahead", |it| applied(it, learner) > applied(it, leader));
+    cluster.node_mut(altered).discard_data(FIRST);
+    cluster.run(500);
+    cluster.crash(altered);
+    cluster.run(500);
+    // A comparison would tell it of the learner's commit, but none need be due.
+    cluster
+        .lose(|sent| has_note(sent, |it| matches!(it, Body::Image(ImageNote::Hold(hold)) if hold.is_check)));
+    cluster.start(altered);
+    cluster.run_until("the repair ended", |it| it.voters().contains(&learner));
+    cluster.write("c");
+    cluster.assert_holds("b");
 }

@@ -285,6 +285,11 @@ impl Images {
     ) {
         match &mut self.stage {
             Stage::Asking(round) if round.hold.nonce == nonce => {
+                // A holder may have applied an entry on this copy's word, which a restart has kept from the leader. The
+                // holders agree only once this copy has passed that entry again.
+                if !copy.is_whole() {
+                    copy.raft.hear_commit(commit, turn.env, &mut turn.out.raft);
+                }
                 round.note_offer(from, commit, offer, turn.env);
                 self.decide(copy, turn);
             }
