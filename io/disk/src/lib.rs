@@ -48,7 +48,7 @@ pub use page::FilePage;
 pub use store::DirStore;
 #[cfg(feature = "grafts")]
 pub use store::grafts;
-pub use threads::use_scheduler;
+pub use threads::{tidy_with, use_scheduler};
 pub use wal::DirWal;
 
 /// Called from a background thread when a sync or a checkpoint has finished or failed.

@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,21 @@ use countersign_types::scheduler::{Scheduler, TaskId};
 
 /// Under a scheduler, how often a task tries a mutex whose holder is waiting.
 const LOCK_POLL: Duration = Duration::from_millis(1);
+
+/// How often a thread that waits for work is woken to [tidy](tidy_with).
+const TIDY_EVERY: Duration = Duration::from_millis(250);
+
+static TIDY: OnceLock<fn()> = OnceLock::new();
+
+/// Has each of this crate's threads call that between its tasks, and now and then while it has none. An allocator may let
+/// only the thread that took some memory give it back, whoever has freed it.
+pub fn tidy_with(tidy: fn()) {
+    _ = TIDY.set(tidy);
+}
+
+fn tidy() {
+    TIDY.get().inspect(|tidy| tidy());
+}
 
 thread_local! {
     static SCHEDULER: RefCell<Option<Arc<dyn Scheduler>>> = const { RefCell::new(None) };
@@ -39,14 +54,17 @@ pub fn since(earlier: Instant) -> Duration {
 }
 
 pub fn sleep(time: Duration) {
+    tidy();
     scheduler().map_or_else(|| thread::sleep(time), |it| it.sleep(time));
 }
 
 pub fn park() {
+    tidy();
     scheduler().map_or_else(thread::park, |it| it.park(None));
 }
 
 pub fn park_timeout(time: Duration) {
+    tidy();
     scheduler().map_or_else(|| thread::park_timeout(time), |it| it.park(Some(time)));
 }
 
@@ -117,7 +135,14 @@ pub struct Signal {
 impl Signal {
     pub fn wait_while<'a, T>(&self, mutex: &'a Mutex<T>, holds: impl Fn(&T) -> bool) -> MutexGuard<'a, T> {
         let Some(scheduler) = scheduler() else {
-            return self.real.wait_while(lock(mutex), |it| holds(it)).unwrap_or_else(PoisonError::into_inner);
+            loop {
+                tidy();
+                let waited = self.real.wait_timeout_while(lock(mutex), TIDY_EVERY, |it| holds(it));
+                match waited.unwrap_or_else(PoisonError::into_inner) {
+                    (_, waited) if waited.timed_out() => {}
+                    (guard, _) => return guard,
+                }
+            }
         };
         while holds(&lock(mutex)) {
             lock(&self.waiting_tasks).push(scheduler.current());
@@ -136,4 +161,18 @@ impl Signal {
             None => self.real.notify_all(),
         }
     }
+}
+
+#[test]
+fn a_thread_that_waits_for_work_goes_on_tidying() {
+    static TIDIED: Mutex<usize> = Mutex::new(0);
+    tidy_with(|| *lock(&TIDIED) += usize::from(thread::current().name() == Some("idle")));
+    let queue = Arc::new(crate::queue::WorkQueue::<()>::default());
+    let (taker, began) = (queue.clone(), Instant::now());
+    let _idle = spawn("idle", move || _ = taker.take()).unwrap();
+    while *lock(&TIDIED) < 3 && began.elapsed() < Duration::from_secs(30) {
+        thread::sleep(LOCK_POLL);
+    }
+    queue.close();
+    assert!(*lock(&TIDIED) >= 3);
 }

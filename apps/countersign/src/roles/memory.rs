@@ -1,8 +1,10 @@
 //! How a node keeps within its `--memory`.
 
+use std::cell::Cell;
 use std::ffi::c_long;
 use std::hint::black_box;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -42,6 +44,8 @@ const BUSY_BYTES: usize = 96 << 20;
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const NEAR_WATCH_EVERY: Duration = Duration::from_millis(10);
 
+static TIMES_NEAR: AtomicU64 = AtomicU64::new(0);
+
 pub struct Shares {
     pub store_bytes: usize,
     pub node: Options,
@@ -79,6 +83,7 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
         option_set(sys::mi_option_arena_purge_min_size, SMALL_PURGE_KIB);
         option_set(sys::mi_option_purge_delay, SMALL_PURGE_DELAY_MS);
     }
+    countersign_disk::tidy_with(tidy);
     thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes, resident_pages)).map(drop)
 }
 
@@ -86,6 +91,16 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
 pub fn keep_freed_memory() {
     option_set(sys::mi_option_purge_delay, ROUTER_PURGE_DELAY_MS);
     mimalloc::collect(true);
+}
+
+/// Gives back what the calling thread has freed, or others have for it, if the node has been near its setting since the last
+/// call. Each thread has pages of its own for each size, which no other can give back.
+pub fn tidy() {
+    thread_local!(static SEEN: Cell<u64> = const { Cell::new(0) });
+    let times = TIMES_NEAR.load(Ordering::Relaxed);
+    if SEEN.replace(times) != times {
+        mimalloc::collect(true);
+    }
 }
 
 fn watch(memory_bytes: usize, resident_pages: impl Fn() -> Option<usize>) {
@@ -96,6 +111,9 @@ fn watch(memory_bytes: usize, resident_pages: impl Fn() -> Option<usize>) {
         let resident_bytes = resident_pages().unwrap_or(0) * page_bytes;
         let is_near = resident_bytes > most_bytes;
         if is_near {
+            // A large node has many pages to go through, and may well run this near.
+            let is_urgent = memory_bytes < HUGE_PAGES_FROM_BYTES || resident_bytes > memory_bytes;
+            TIMES_NEAR.fetch_add(is_urgent.into(), Ordering::Relaxed);
             mimalloc::collect(true);
         } else if memory_bytes >= HUGE_PAGES_FROM_BYTES
             && (BUSY_BYTES..most_bytes - 2 * GROWTH_BYTES).contains(&resident_bytes)

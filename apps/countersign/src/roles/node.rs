@@ -157,6 +157,7 @@ fn erase(args: &Args, stop: &mut StopWatcher, readiness: &Readiness) -> Result<(
 
 fn turn(network: &mut Network, gate: &mut Gate) -> Result<(), DiskError> {
     gate.heed(network);
+    super::memory::tidy();
     let wait = if gate.node.has_backlog() { Duration::ZERO } else { Duration::MAX };
     network.turn(gate, wait, &mut |_, _| {})
 }

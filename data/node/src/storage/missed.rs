@@ -111,7 +111,10 @@ impl MissedLogs {
             return false;
         }
         let (slice, last) = log.slice(after.max(stretch.through), applied, MISSED_ROW_BYTES, applied);
-        let row = codec::encode(&(&slice, log.hash_at(slice.after.index).expect("it lies in the log")));
+        // One entry may take several MiB, so the row does not grow, and the slice goes before the store copies it.
+        let (hash, mut row) = (log.hash_at(slice.after.index).expect("it lies in the log"), Vec::new());
+        row.reserve_exact(codec::size(&(&slice, hash)));
+        codec::encode_into(&(slice, hash), &mut row);
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row));
         stretch.is_one_row = stretch.bytes == 0;
