@@ -23,6 +23,8 @@ pub const UNSAVED_ROOM_PART: u64 = 4;
 /// Each ballast is an eighth of the stored data within these bounds, so that an empty node stays small.
 pub const BALLAST_MIN_BYTES: u64 = 1 << 20;
 pub const BALLAST_MAX_BYTES: u64 = 512 << 20;
+/// Merges that have lost their own ballast leave this part of the other to deletes, and at least the least.
+pub const UNLENT_BALLAST_PART: u64 = 4;
 /// How often a write that has met a full disk tries again, and free space is measured.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub const WATCH_EVERY: Duration = Duration::from_millis(200);
@@ -126,6 +128,8 @@ pub const SHOWN_PART: u64 = 8;
 /// This many rows are looked up in the runs that are newer than their own, at most this often, to see how much is hidden.
 pub const HIDDEN_SAMPLES: u64 = 128;
 pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+/// A table is rewritten by itself on a full disk if any of this many of its rows is dead.
+pub const SQUEEZE_SAMPLES: u64 = 16;
 /// With this part dead the store may be past its target, so a long merge stops resting.
 pub const OVERDUE_PART: u64 = 5;
 /// A small store's merge ends within this time anyway.

@@ -5,9 +5,9 @@
 //! Second, if the disk fills all the same, ballast files are deleted to make room for deletes and restarts.
 //! Last, background writes wait for space instead of failing, which looks to the node like a slow disk.
 //!
-//! Compaction has a ballast of its own and never gets the other. It takes space long before it frees any,
-//! and it frees none unless deletes can still be logged and saved. Its ballast goes whenever a merge that may
-//! drop rows lacks the room for a step, and never grows back into that room.
+//! Compaction has a ballast of its own, which goes whenever a merge that may drop rows lacks the room for a step. If that
+//! is not enough it borrows from the other, but never all: it takes space long before it frees any, and it frees none
+//! unless deletes can still be logged and saved. Neither grows back into the room that it was given.
 
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
@@ -33,6 +33,14 @@ fn step_bytes(margin_bytes: u64) -> u64 {
     ROOM_PER_STEP * most_table_bytes(margin_bytes) + BALLAST_MIN_BYTES
 }
 
+fn ballast_bytes(stored_bytes: u64) -> u64 {
+    (stored_bytes / 8).clamp(BALLAST_MIN_BYTES, BALLAST_MAX_BYTES)
+}
+
+fn unlent_bytes(stored_bytes: u64) -> u64 {
+    (ballast_bytes(stored_bytes) / UNLENT_BALLAST_PART).max(BALLAST_MIN_BYTES)
+}
+
 struct Ballast {
     fs: Arc<dyn FileSystem>,
     path: PathBuf,
@@ -43,12 +51,20 @@ impl Ballast {
         self.fs.metadata(&self.path).map_or(0, |file| file.bytes)
     }
 
-    fn missing_bytes(&self, stored_bytes: u64) -> u64 {
-        (stored_bytes / 8).clamp(BALLAST_MIN_BYTES, BALLAST_MAX_BYTES).saturating_sub(self.held_bytes())
+    fn missing_bytes(&self, wanted_bytes: u64) -> u64 {
+        wanted_bytes.saturating_sub(self.held_bytes())
     }
 
     fn grow(&self, bytes: u64) -> io::Result<()> {
         self.fs.open(&self.path, Access::Update)?.allocate(self.held_bytes(), bytes)
+    }
+
+    /// Returns how much of that it has given.
+    fn lend(&self, bytes: u64, kept_bytes: u64) -> u64 {
+        let held = self.held_bytes();
+        let lent = bytes.min(held.saturating_sub(kept_bytes));
+        let shrink = || self.fs.open(&self.path, Access::Write)?.set_length(held - lent);
+        if lent > 0 && shrink().is_ok() { lent } else { 0 }
     }
 
     /// Returns whether there was one.
@@ -123,11 +139,10 @@ impl Reserve {
     pub fn refresh(&self, stored_bytes: u64, unsaved_bytes: u64) -> io::Result<()> {
         let (margin, free) = self.measure()?;
         let mut free = free.saturating_sub(unsaved_bytes);
-        for (ballast, left_alone) in
-            [(&self.for_writes, BALLAST_MIN_BYTES), (&self.for_compaction, step_bytes(margin))]
-        {
-            let missing = ballast.missing_bytes(stored_bytes);
-            let growth = missing.min(free.saturating_sub(left_alone) / 2);
+        for (ballast, unlent) in [(&self.for_writes, unlent_bytes(stored_bytes)), (&self.for_compaction, 0)] {
+            let missing = ballast.missing_bytes(ballast_bytes(stored_bytes));
+            let urgent = ballast.missing_bytes(unlent).min(free.saturating_sub(BALLAST_MIN_BYTES) / 2);
+            let growth = missing.min(free.saturating_sub(step_bytes(margin)) / 2).max(urgent);
             if growth > 0 {
                 // A node without ballast is only less well prepared, and the next refresh tries again.
                 ballast.grow(growth).ok();
@@ -151,12 +166,18 @@ impl Reserve {
     /// half the margin to the writes that are already under way.
     pub fn room_for_merge(&self, stored_bytes: u64, frees_space: bool) -> io::Result<u64> {
         let (margin, free) = self.measure()?;
-        let left_alone =
-            self.for_writes.missing_bytes(stored_bytes) + if frees_space { 0 } else { margin / 2 };
-        if frees_space && free < left_alone + step_bytes(margin) && self.for_compaction.give_up() {
-            return self.room_for_merge(stored_bytes, frees_space);
+        let room = free.saturating_sub(self.for_writes.missing_bytes(ballast_bytes(stored_bytes)));
+        let (step, unlent) = (step_bytes(margin), unlent_bytes(stored_bytes));
+        if !frees_space {
+            Ok(room.saturating_sub(margin / 2))
+        } else if room >= step {
+            Ok(room)
+        } else if self.for_compaction.give_up() {
+            self.room_for_merge(stored_bytes, frees_space)
+        } else {
+            let free = free + self.for_writes.lend(step.saturating_sub(free), unlent);
+            Ok(free.saturating_sub(self.for_writes.missing_bytes(unlent)).min(step))
         }
-        Ok(free.saturating_sub(left_alone))
     }
 
     /// Converting a file to a new key frees nothing, so it never uses the margin that writes rely on.

@@ -18,7 +18,6 @@
 
 **A wrong guess.** From the code alone, writes seemed to have used up both ballasts. A listing of the stuck folders showed both there. The guess does describe the case below.
 
-**What is left.** If the other file grows on into what the node gives up, and takes more than one ballast, all that remains is kept for logging deletes. No merge may then write a row. Deleting every key still frees the node. The script `growing-file-keeps-node-full` shows it, before this fix too.
-Letting merges use the ballast for writes was not tried again: it [hung before](../../decisions/full-disks.md), and it puts that last way out at risk. A step that may borrow it only if its commit frees more than it wrote might be safe.
+**What was left.** The other file could [grow on into what the node gave up](growing-file-keeps-node-full.md).
 
 Under a quota, where the file system shows plenty of space, a merge that fails still does not get the ballast. That is from the code, and was not run.

@@ -6,6 +6,7 @@ use countersign_types::dispute::GivenUp;
 use countersign_types::order::{Seat, Shape, Statement};
 use countersign_types::{ProcessId, Version};
 
+use super::backlog::Backlog;
 use super::images::Images;
 use super::leader::Leader;
 use super::readers::Readers;
@@ -45,6 +46,7 @@ pub struct Replica {
     pub(super) images: Images,
     pub(super) tail: Tail,
     pub(super) hoard: Hoard,
+    pub(super) backlog: Backlog,
     pub(super) rest: Option<Box<Rest>>,
     pub(super) seconds: Seconds,
     pub(super) comparison: Comparison,
@@ -95,6 +97,7 @@ impl Replica {
             images: Images::default(),
             tail: Tail::default(),
             hoard: Hoard::default(),
+            backlog: Backlog::default(),
             rest: None,
             seconds: Seconds::default(),
             comparison: Comparison::default(),

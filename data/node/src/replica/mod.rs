@@ -4,6 +4,7 @@
 //! Its inputs are `requests` from routers, `messages` from other copies (of which `replication` takes those about the
 //! log), and `upkeep` from the scheduler. After each of them the node calls `settle`.
 
+mod backlog;
 pub mod copy;
 mod images;
 pub mod leader;

@@ -150,6 +150,17 @@ impl Replica {
         if self.state.raft.log().last() == last && self.state.raft.matched() == matched {
             self.checker.repeat();
         }
+        if sits_out {
+            self.backlog.sit_out();
+        } else if env.local.disk_full
+            && self.state.raft.log().last() != last
+            && turn.store.usage().free_bytes == 0
+        {
+            self.backlog.take_into_reserve(slice);
+        }
+        if self.state.raft.matched() >= slice.commit && (!sits_out || self.backlog.is_long()) {
+            self.backlog.end();
+        }
         // The deletes that it waits for may lie behind an entry that it has no room for.
         let is_left_behind = sits_out
             && !slice.entries.is_empty()
@@ -174,13 +185,16 @@ impl Replica {
     }
 
     /// Whether it sits out, and whether it is swamped. A full disk sits out while the others can commit without it. Otherwise
-    /// the leader takes only deletes.
+    /// the leader takes only deletes, and it sits out only a [backlog](super::backlog) that it has no room for.
     #[inline]
     fn pressure(&self, Turn { env, store, .. }: &Turn) -> (bool, bool) {
         let copy = &self.state;
         let sits_out = env.local.disk_full
-            && copy.has_room(env)
-            && !(copy.needs_full_voters(env) && store.usage().free_bytes > 0);
+            && if copy.has_room(env) {
+                !(copy.needs_full_voters(env) && store.usage().free_bytes > 0)
+            } else {
+                self.backlog.is_long() && !copy.needs_full_voters(env) && store.usage().free_bytes == 0
+            };
         let is_swamped = env.is_swamped(*store)
             || (copy.applied() < copy.raft.commit().index
                 && copy.is_whole()

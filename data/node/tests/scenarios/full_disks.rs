@@ -266,8 +266,7 @@ fn known_issue_a_range_stops_when_a_voter_fails_and_another_has_no_room_for_what
 }
 
 #[test]
-#[should_panic(expected = "it has taken all")]
-fn known_issue_a_full_voter_takes_all_that_it_has_missed_when_a_second_disk_fills() {
+fn a_full_voter_does_not_take_all_that_it_has_missed_when_a_second_disk_fills() {
     let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
     cluster.log_bytes = 8 << 20;
     cluster.voters().into_iter().for_each(|node| cluster.restart(node));

@@ -54,7 +54,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
 pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io::Result<()> {
     let sweep = shared.version().cutoffs.latest + u64::from(frozen.buffer.cutoffs.latest > 0);
-    let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space, sweep));
+    let write_space = |space| shared.persist(stop, || write_run(shared, frozen, space, sweep));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));
     let _reshaping = erased.iter().any(|spans| !spans.is_empty()).then(|| shared.reshape());

@@ -23,6 +23,7 @@ use super::run::{Run, RunReader, RunWriter};
 use super::shared::Shared;
 use super::sieves::Sieves;
 use super::sink::sink;
+use super::squeeze::squeeze;
 use super::table::Tables;
 use super::trim::{mend, trim};
 use crate::limits::*;
@@ -48,6 +49,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
         seen_runs: 0,
         merged_all_at: threads::now(),
         sampled: None,
+        unsqueezed: None,
     });
     let mut sieves = Sieves::new(uncached.share_bytes());
     while !stop.is_raised() {
@@ -58,7 +60,9 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
                 // A merge may stop at any step. The next plan takes in newer deletes, and may fit.
                 Err(error) if is_full(&error) => {
                     work.merges.clear();
-                    threads::sleep(RETRY_PAUSE);
+                    if !work.squeeze(shared, &uncached, stop)? {
+                        threads::sleep(RETRY_PAUSE);
+                    }
                     idle = false;
                 }
                 Err(error) => return Err(error),
@@ -83,6 +87,8 @@ struct Work {
     /// When the last merge into the oldest run began.
     merged_all_at: Instant,
     sampled: Option<Sampled>,
+    /// The sizes of the runs when no table could be squeezed, and when that was.
+    unsqueezed: Option<(Vec<u64>, Instant)>,
 }
 
 /// How much was hidden, when the runs were of these sizes and had this last cut-off.
@@ -111,6 +117,21 @@ impl Work {
         self.merges.extend(rest);
         self.seen_runs -= removed_runs;
         Ok(true)
+    }
+
+    /// Looking takes some reads of each table, so it is not repeated in vain.
+    fn squeeze(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
+        let bytes = Vec::from_iter(shared.version().spaces[self.space as usize].iter().map(Run::bytes));
+        if self
+            .unsqueezed
+            .as_ref()
+            .is_some_and(|(then, at)| *then == bytes && threads::since(*at) < SAMPLE_EVERY)
+        {
+            return Ok(false);
+        }
+        let has_freed = squeeze(shared, uncached, self.space, stop)?;
+        self.unsqueezed = (!has_freed).then(|| (bytes, threads::now()));
+        Ok(has_freed)
     }
 
     fn plan_merge(&mut self, shared: &Shared, uncached: &Tables) -> io::Result<()> {
@@ -232,7 +253,10 @@ fn merge_slice(
     let mut line = Line::new(runs.iter().map(|run| RunReader::new(uncached, run, &unmerged, false)), false)?;
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     writer.sweep = version.cutoffs.latest;
-    let room_bytes = shared.reserve.room_for_merge(version.bytes, merge.frees_space || has_deletes(runs))?;
+    let frees_space = (merge.frees_space || has_deletes(runs)) && !shared.keeps_old_tables();
+    let room_bytes = shared.reserve.room_for_merge(version.bytes, frees_space)?;
+    // What it writes may free nothing for a while, so it leaves the room to squeeze a table.
+    let room_bytes = room_bytes.saturating_sub(shared.table_bytes);
     let step_bytes = shared.table_bytes.min(room_bytes / ROOM_PER_STEP).max(1);
     let (mut rows, mut rest) = (0, Rest::new());
     let is_overdue = drops_deletes && {

@@ -6,6 +6,7 @@ use countersign_types::disk::Space;
 
 use super::run::Run;
 use super::table::{Probe, Tables};
+use super::trim::is_hidden;
 use crate::limits::*;
 
 /// What they have deleted or replaced, however small their own rows are, and ids that are cut off.
@@ -21,10 +22,10 @@ pub fn hidden_bytes(uncached: &Tables, runs: &[Run]) -> io::Result<u64> {
             let key = uncached.key_at(table, offset as f64 / table.facts.bytes as f64)?;
             if let Some(key) = key.filter(|key| runs[at].piece_around(key).is_some()) {
                 let probe = Probe::new(&key);
-                let found =
-                    runs[at + 1..].iter().find_map(|run| run.get(uncached, &probe, false).transpose());
                 let is_cut_off = || Ok::<_, io::Error>(runs[at].get(uncached, &probe, false)? == Some(None));
-                if found.transpose()?.is_some() || table.facts.space == Space::Once && is_cut_off()? {
+                if is_hidden(uncached, &runs[at + 1..], &key)?
+                    || table.facts.space == Space::Once && is_cut_off()?
+                {
                     hidden += stride;
                 }
             }

@@ -42,6 +42,7 @@ mod screens;
 mod shared;
 mod sieves;
 mod sink;
+mod squeeze;
 mod strays;
 mod table;
 mod tails;

@@ -101,6 +101,17 @@ impl Shared {
         (self.wake)();
     }
 
+    /// Repeats a write that finds the disk full. The space that it waits for may be in tables that a reader has just let go.
+    pub fn persist<T>(&self, stop: &Stop, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.reserve.persist(stop, || write().inspect_err(|_| self.delete_retired_tables()))
+    }
+
+    /// Whether rewriting tables has been freeing nothing, since a reader such as an image still has the old ones.
+    pub fn keeps_old_tables(&self) -> bool {
+        self.delete_retired_tables();
+        lock(&self.retired_tables.0).iter().map(|it| it.facts.file_bytes).sum::<u64>() > self.table_bytes
+    }
+
     /// Makes a change to the newest version durable, then visible, then deletes the tables that it dropped.
     pub fn commit(&self, stop: &Stop, change: impl FnOnce(&mut Version)) -> io::Result<()> {
         self.commit_as(Commit::Reshaping, stop, change)
@@ -117,7 +128,7 @@ impl Shared {
             Commit::Spill => _ = committing.get_or_insert_with(|| old.clone()),
             Commit::Reshaping if committing.is_some() => {}
             Commit::Reshaping | Commit::Checkpoint => {
-                self.reserve.persist(stop, || manifest.write(&self.tables.folder))?;
+                self.persist(stop, || manifest.write(&self.tables.folder))?;
                 *committing = None;
             }
         }

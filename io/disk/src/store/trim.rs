@@ -15,7 +15,7 @@ use super::manifest::Version;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
-use super::table::{Facts, Tables};
+use super::table::{Facts, Probe, Tables};
 use super::unreadable;
 use crate::worker::Stop;
 
@@ -59,8 +59,10 @@ pub fn mend(shared: &Shared, uncached: &Tables, space: Space, stop: &Stop) -> io
     let version = shared.version();
     let worst = too_cut(shared, &version.spaces[space as usize]).first().map(|it| (it.id, it.file_bytes));
     match worst {
-        Some((id, bytes)) if shared.reserve.room_for_merge(version.bytes, true)? >= bytes => {
-            replace(shared, uncached, (space, id), version, stop).map(|()| true)
+        Some((id, bytes))
+            if shared.reserve.room_for_merge(version.bytes, !shared.keeps_old_tables())? >= bytes =>
+        {
+            replace(shared, uncached, (space, id), (version, false), stop).map(|()| true)
         }
         _ => Ok(false),
     }
@@ -83,18 +85,20 @@ pub fn trim(shared: &Shared, uncached: &Tables, space: Space, stop: &Stop) -> io
         (None, None) => return Ok(false),
     };
     let (id, needed_bytes) = (facts.id, (facts.file_bytes as f64 * live_part) as u64);
-    if shared.reserve.room_for_merge(version.bytes, live_part < 1.0)? < needed_bytes {
+    if shared.reserve.room_for_merge(version.bytes, live_part < 1.0 && !shared.keeps_old_tables())?
+        < needed_bytes
+    {
         return Ok(false);
     }
-    replace(shared, uncached, (space, id), version, stop).map(|()| true)
+    replace(shared, uncached, (space, id), (version, false), stop).map(|()| true)
 }
 
 /// Puts what lives of a table in its place. The caller must have been reshaping since it took `version`.
-fn replace(
+pub fn replace(
     shared: &Shared,
     uncached: &Tables,
     (space, id): (Space, u64),
-    version: Arc<Version>,
+    (version, drops_hidden): (Arc<Version>, bool),
     stop: &Stop,
 ) -> io::Result<()> {
     let runs = &version.spaces[space as usize];
@@ -102,7 +106,8 @@ fn replace(
         .iter()
         .position(|run| run.tables().any(|table| table.facts.id == id))
         .expect("it was found there");
-    let run = rewrite(shared, uncached, space, &runs[at], id)?;
+    let newer = if drops_hidden { &runs[at + 1..] } else { &[] };
+    let run = rewrite(shared, uncached, space, (&runs[at], newer), id)?;
     drop(version);
     shared.commit(stop, |version| version.spaces[space as usize][at] = run)
 }
@@ -125,7 +130,19 @@ fn most_dead<'a>(
     Ok(cut.into_values().max_by_key(dead_bytes).filter(|_| is_due))
 }
 
-fn rewrite(shared: &Shared, uncached: &Tables, space: Space, run: &Run, id: u64) -> io::Result<Run> {
+/// Whether any of these runs has a row or a tombstone for the key.
+pub fn is_hidden(uncached: &Tables, newer: &[Run], key: &[u8]) -> io::Result<bool> {
+    let probe = Probe::new(key);
+    Ok(newer.iter().find_map(|run| run.get(uncached, &probe, false).transpose()).transpose()?.is_some())
+}
+
+fn rewrite(
+    shared: &Shared,
+    uncached: &Tables,
+    space: Space,
+    (run, newer): (&Run, &[Run]),
+    id: u64,
+) -> io::Result<Run> {
     let (mut writer, mut rest) = (RunWriter::new(&shared.tables, space, u64::MAX), Rest::new());
     for piece in &run.0 {
         if piece.table.facts.id != id {
@@ -134,7 +151,10 @@ fn rewrite(shared: &Shared, uncached: &Tables, space: Space, run: &Run, id: u64)
         }
         writer.sweep = piece.table.facts.sweep();
         for entry in uncached.scan(&piece.table, piece.span(), false) {
-            writer.add(entry?.row())?;
+            let entry = entry?;
+            if !is_hidden(uncached, newer, entry.key())? {
+                writer.add(entry.row())?;
+            }
             rest.take_if_due(writer.written_bytes, || shared.is_awaited(space));
         }
     }

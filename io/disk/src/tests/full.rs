@@ -158,6 +158,28 @@ fn the_ballast_of_compaction_does_not_grow_back_into_the_room_for_a_step() {
 }
 
 #[test]
+fn merges_get_room_after_another_file_has_taken_their_ballast_and_deletes_keep_some() {
+    const CAPACITY_BYTES: u64 = 1 << 30;
+    const STORED_BYTES: u64 = 512 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(faults::CAPACITY), CAPACITY_BYTES.to_string()).unwrap();
+    let reserve = Reserve::new(&dir.path().into());
+    reserve.refresh(STORED_BYTES, 0).unwrap();
+    let intruder = File::create(dir.path().join("intruder")).unwrap();
+    let free = || CAPACITY_BYTES - faults::small_disk(dir.path()).unwrap().1;
+    let intrude = || {
+        intruder.set_len(intruder.metadata().unwrap().len() + free()).unwrap();
+        assert_eq!(reserve.room_for_merge(STORED_BYTES, false).unwrap(), 0);
+        let room_bytes = reserve.room_for_merge(STORED_BYTES, true).unwrap();
+        (0..30).for_each(|_| reserve.refresh(STORED_BYTES, 0).unwrap());
+        room_bytes.min(free())
+    };
+    assert!(intrude().min(intrude()) > reserve.most_table_bytes().unwrap());
+    assert!((0..8).any(|_| intrude() == 0));
+    assert_eq!(size(&dir.path().join("reserve")), STORED_BYTES / 32);
+}
+
+#[test]
 fn restarts_do_not_add_to_the_log_without_end() {
     let dir = tempfile::tempdir().unwrap();
     let log_bytes = || files_in(&dir.path().join("wal"), ".log").iter().map(|path| size(path)).sum::<u64>();
@@ -189,4 +211,88 @@ fn rows_that_fit_a_disk_only_compressed_are_compressed_however_much_memory_there
             assert!(store.usage().stored_bytes < 32 << 20, "after {number} rows");
         }
     }
+}
+
+/// A store of 24 MB in large rows, on a disk of 40 MiB.
+struct Crowded {
+    dir: tempfile::TempDir,
+    rows: BTreeMap<Bytes, Bytes>,
+}
+
+impl Crowded {
+    const CAPACITY_BYTES: u64 = 40 << 20;
+    const ROWS: u64 = 480;
+
+    fn new() -> (Self, DirStore) {
+        let (dir, random) = (tempfile::tempdir().unwrap(), &mut seeded(0));
+        fs::write(dir.path().join(faults::CAPACITY), Self::CAPACITY_BYTES.to_string()).unwrap();
+        let (_, mut store) = open(dir.path(), 0);
+        let rows =
+            BTreeMap::from_iter((0..Self::ROWS).map(|it| (key(it), Bytes::from(noise(random, 50_000)))));
+        rows.iter().for_each(|(key, value)| store.put(Space::Data, key.clone(), Some(value.clone())));
+        checkpoint(&mut store);
+        (Self { dir, rows }, store)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        Self::CAPACITY_BYTES.saturating_sub(faults::small_disk(self.dir.path()).unwrap().1)
+    }
+
+    /// Another file takes all but this much.
+    fn leave(&self, bytes: u64) {
+        let free_bytes = self.free_bytes();
+        File::create(self.dir.path().join("intruder")).unwrap().set_len(free_bytes - bytes).unwrap();
+    }
+
+    fn delete(&mut self, store: &mut DirStore, is_deleted: impl Fn(&u64) -> bool) {
+        for key in (0..Self::ROWS).filter(is_deleted).map(key) {
+            self.rows.remove(&key);
+            store.put(Space::Data, key, None);
+        }
+        checkpoint(store);
+    }
+}
+
+#[test]
+fn deletes_free_space_though_the_merge_has_no_room_to_pass_its_first_table() {
+    let (mut disk, store) = Crowded::new();
+    drop(store);
+    ["reserve", "reserve-compaction"].iter().for_each(|it| _ = fs::remove_file(disk.dir.path().join(it)));
+    disk.leave(crate::limits::BALLAST_MIN_BYTES + 400_000);
+    let (_, mut store) = open(disk.dir.path(), 0);
+    disk.delete(&mut store, |&it| it == 0 || (it > Crowded::ROWS / 8 && it % 5 > 0));
+    wait_until(|| !store.nearly_full());
+    assert!(contents(&mut store, Space::Data).unwrap() == disk.rows);
+}
+
+#[test]
+fn merges_leave_the_last_room_alone_while_a_view_keeps_the_tables_that_they_replace() {
+    let (mut disk, mut store) = Crowded::new();
+    let view = store.freeze(&[(Space::Data, Span::default())]);
+    let ballast = disk.dir.path().join("reserve");
+    wait_until(|| {
+        [&ballast, &ballast.with_file_name("reserve-compaction")].iter().all(|it| size(it) > 3_000_000)
+    });
+    disk.leave(4 << 20);
+    wait_until(|| store.nearly_full());
+    disk.delete(&mut store, |it| it % 3 == 0);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(size(&ballast) > 3_000_000 && disk.free_bytes() > 1 << 20, "{} are free", disk.free_bytes());
+    drop(view);
+    wait_until(|| !store.nearly_full());
+    assert!(contents(&mut store, Space::Data).unwrap() == disk.rows);
+}
+
+#[test]
+fn a_checkpoint_that_waits_for_space_gets_that_of_the_tables_which_a_view_lets_go() {
+    let (disk, mut store) = Crowded::new();
+    let view = store.freeze(&[(Space::Data, Span::default())]);
+    store.delete_span(Space::Data, &Span::default());
+    checkpoint(&mut store);
+    disk.leave(0);
+    disk.rows.iter().take(200).for_each(|(key, it)| store.put(Space::Data, key.clone(), Some(it.clone())));
+    let number = store.checkpoint();
+    wait_until(|| !disk.dir.path().join("reserve").exists());
+    drop(view);
+    wait_until(|| store.checkpointed().unwrap() == number);
 }
