@@ -151,7 +151,7 @@
 - [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
 - [Counting a restore's batches](decisions/counting-a-restores-batches.md). Each batch of a restore changes its keys' stage, so a range that goes back is noticed whatever made it do so.
-- [Deposits for a copy that is out](decisions/deposits.md). Unfinished, and no part of the product: approvers hold what a node backs without a peer, so that failures in turn lose nothing to a liar.
+- [Deposits for a copy that is out](decisions/deposits.md). Approvers hold the hash of what a node backs without a peer, so that failures in turn lose nothing to a liar. Why followers no longer promise before their sync.
 - [Sending entries while the leader syncs them](decisions/early-entries.md). In a small cluster, followers write an entry at once and promise it only on the leader's word. A write then waits for one sync's time, and not for two.
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
 - [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
@@ -161,6 +161,7 @@
 - [The main job, and what we took from others](decisions/main-job.md). What the store is for, and what it took from others.
 - [Every copy works out a WATCH](decisions/marks-for-watch.md). A `WATCH` is a logged read that gives its key a mark, and a write takes the mark away.
 - [How a logged entry keeps its meaning](decisions/meanings.md). An entry is judged by the highest meaning that its log has stated so far, and every earlier meaning stays in the code.
+- [From three copies to five without needing any site](decisions/minors.md). The two copies that come or go share one vote until both are there.
 - [Keeping what a voter has missed](decisions/missed-entries.md). Every copy stores what a voter lacks, and the voter pulls it.
 - [No repair waits needlessly](decisions/no-needless-waits.md). Moves avoid nodes that are down, writers are rationed for a very slow copy, and a large map can be fetched.
 - [A copy that is behind applies nothing on trust](decisions/nothing-on-trust.md). A laggard applies only entries whose hash its creditors have shown. Missed entries carry hashes, and a preview stands in for a creditor that has died.
@@ -287,16 +288,19 @@
 - [One missing piece kept a standby closed](bugs/backups/damaged-beat-blocks-promotion.md)
 - [Searches of the archive assumed that its dates ascend](bugs/backups/dates-that-go-back.md)
 - [A router that dies while it makes a snapshot can leave it open](bugs/backups/dead-router-leaves-snapshot.md)
+- [No backup succeeded beside payments between distant sites](bugs/backups/distant-payments-starve-backup.md)
 - [A dropped recipient could read balances from later backups](bugs/backups/dropped-recipient-reads-backup.md)
 - [A dropped snapshot could be read again](bugs/backups/dropped-snapshot-comes-back.md)
 - [An epoch on a log that was behind brought a revoked key back](bugs/backups/epoch-restores-revoked-key.md)
-- [Snapshots that are repeated in an outage blame sound ranges](bugs/backups/first-drops-fill-window.md)
+- [Snapshots that were repeated in an outage blamed sound ranges](bugs/backups/first-drops-fill-window.md)
 - [A restore went on although a range had not closed its keys](bugs/backups/full-list-leaves-keys-open.md)
 - [A full tag or a nearly full disk stopped a standby](bugs/backups/full-tag-stops-standby.md)
 - [Giving up a few keys erased a standby](bugs/backups/give-up-erases-standby.md)
 - [`restore --give-up` reported what it had not done](bugs/backups/give-up-reports-unchanged.md)
+- [A refusal of `restore --until` looked false](bugs/backups/held-up-refusal-looks-false.md)
 - [Restored ids expired before their keys were served](bugs/backups/ids-expire-in-unfinished-restore.md)
 - [A run that woke late rewrote a finished backup](bugs/backups/late-run-rewrites-finished-backup.md)
+- [A later share reported an older backup as its own](bugs/backups/later-share-reports-older-backup.md)
 - [Drops of refused snapshots kept new commands from asking any range](bugs/backups/lingering-drops-fill-window.md)
 - [`SNAPSHOT LIST` made open snapshots last several times as long](bugs/backups/listing-stretches-snapshots.md)
 - [A bucket with Object Lock refused every backup](bugs/backups/locked-bucket-refuses-backup.md)
@@ -311,6 +315,7 @@
 - [One failed request stopped a backup to S3](bugs/backups/one-s3-fault-stops-backup.md)
 - [A planned switch trusted the feeder's date](bugs/backups/planned-switch-trusts-date.md)
 - [A promotion does not stop the first cluster](bugs/backups/promotion-leaves-first-cluster-serving.md)
+- [A promotion gave up all after a gap with only a warning](bugs/backups/promotion-stops-at-gap-unasked.md)
 - [A restore beside a rebuild succeeded with keys missing](bugs/backups/rebuild-holes-restore.md)
 - [A rebuild opened a standby, or closed a promoted range for good](bugs/backups/rebuild-opens-or-closes-standby.md)
 - [A refused promotion ended following for good](bugs/backups/refused-promotion-ends-following.md)
@@ -319,6 +324,7 @@
 - [A restore or a promotion served half of another restore](bugs/backups/restore-holds-half-a-restore.md)
 - [A restore to a time lacked a whole stall of the feed](bugs/backups/restore-lacks-held-up-writes.md)
 - [A restore over a slow link never ends](bugs/backups/restore-slow-link.md)
+- [A restore under a prefix erased the ids there](bugs/backups/restore-under-erases-ids.md)
 - [`--resume --encrypt-to` passed for a finished backup that was not encrypted](bugs/backups/resume-ignores-encryption.md)
 - [A resumed restore kept rows from a damaged download](bugs/backups/resumed-restore-keeps-damaged-rows.md)
 - [An S3 prefix meant something else than to other tools](bugs/backups/s3-prefix-misread.md)
@@ -355,6 +361,7 @@
 - [A power cut could lose the lines of writes that took effect](bugs/clients/access-log-not-synced.md)
 - [A batch of writes ran twice](bugs/clients/batch-applied-twice.md)
 - [A bulk load floods a router's slow link](bugs/clients/bulk-load-floods-router-link.md)
+- [Some hundred bulk loads stalled a router's line](bugs/clients/bulk-loads-stall-the-line.md)
 - [Connections were closed as strangers' with replies owed](bugs/clients/busy-connection-closed-as-stranger.md)
 - [After an outage, a connection that filled its link was refused for good](bugs/clients/busy-connection-refused-for-good.md)
 - [A repeat that was changed, or had others behind it, ran without its `WATCH`](bugs/clients/changed-exec-loses-watch.md)
@@ -376,14 +383,15 @@
 - [The feed lacked pipelined `SET`s of one key](bugs/clients/feed-lacks-replaced-sets.md)
 - [One full follower failed a router's writes](bugs/clients/full-follower-blocks-renumbering.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](bugs/clients/full-tag-refuses-repeat.md)
-- [A transaction of 2,601 keys is refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
+- [A transaction of 2,601 keys was refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
+- [Followers that lacked a router's new key got an honest leader reported](bugs/clients/lagging-followers-blame-leader.md)
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
 - [After a failover, a `Lock` waited behind the reads that waited for it](bugs/clients/lock-waits-for-its-own-waiters.md)
 - [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
-- [`MGET`, `EXISTS` and `DEL` of over 5,000 keys of one tag are refused](bugs/clients/long-delete-in-one-tag-refused.md)
+- [`MGET`, `EXISTS` and `DEL` of over 5,000 keys of one tag were refused](bugs/clients/long-delete-in-one-tag-refused.md)
 - [One command with long keys got others' writes refused by a slow log](bugs/clients/long-keys-fail-slow-log.md)
-- [A long tag stops another user's `SCAN`](bugs/clients/long-tag-stops-others-scan.md)
+- [A long tag stopped another user's `SCAN`](bugs/clients/long-tag-stops-others-scan.md)
 - [A burst of refusals with long keys filled the access log's disk](bugs/clients/many-refusals-fill-log.md)
 - [A range that kept absorbing its neighbours never ticked](bugs/clients/merges-stop-id-clock.md)
 - [A transaction with no `WATCH` got nil, which redis-rs took for success](bugs/clients/nil-drops-innocent-transaction.md)
@@ -412,11 +420,12 @@
 - [A removed user went on reading new values](bugs/clients/removed-user-reads-later-writes.md)
 - [A write could run twice under a new number](bugs/clients/renumbered-write.md)
 - [A repeat of a write that had been made got `ERR` or `DISKFULL`](bugs/clients/repeat-across-tags-gets-err.md)
+- [A repeat was refused if its transaction had watches or other writes](bugs/clients/repeat-beside-other-writes-refused.md)
 - [A repeat still got `ERR` if its transaction also had a read](bugs/clients/repeat-beside-read-gets-err.md)
 - [A `SCAN` that repeated `MATCH` stalled a router's thread](bugs/clients/repeated-match-stalls-router.md)
 - [A repeated refusal got an honest leader reported](bugs/clients/repeated-refusal-blames-leader.md)
 - [A transaction that was sent again ran without its `WATCH`](bugs/clients/resent-exec-loses-watch.md)
-- [A stopping router exits with replies unsent](bugs/clients/router-exits-before-replies-are-fetched.md)
+- [A stopping router exited with replies unsent](bugs/clients/router-exits-before-replies-are-fetched.md)
 - [A router took gigabytes beyond its bound on memory](bugs/clients/router-memory-goes-uncounted.md)
 - [A user who may write could still spell out others' tags with `SCAN`](bugs/clients/scan-counts-spell-others-tags.md)
 - [`SCAN` let a user with a `{*}` prefix spell out other keys' names](bugs/clients/scan-reveals-others-keys.md)
@@ -425,7 +434,7 @@
 - [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
 - [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
 - [A router's stop took half a second's pause for the end of a pipeline](bugs/clients/sigterm-cuts-asyncio-pipeline.md)
-- [A stop cuts a pipeline whose first piece is short](bugs/clients/sigterm-cuts-pipeline-with-short-head.md)
+- [A stop cut a pipeline whose first piece was short](bugs/clients/sigterm-cuts-pipeline-with-short-head.md)
 - [A client that wrote before it read lost its replies](bugs/clients/sigterm-drops-pipelines-replies.md)
 - [A router's stop ended after 5 s, with replies still owed](bugs/clients/sigterm-outruns-pipeline.md)
 - [A router's stop reset a busy client's connection, with a reply unread](bugs/clients/sigterm-resets-unread-replies.md)
@@ -439,6 +448,7 @@
 - [`TAGFULL` outlasted both of its cures](bugs/clients/tagfull-sticks.md)
 - [Writes overtook one that had failed](bugs/clients/tryagain-leaves-a-gap.md)
 - [Two reads made two payments wait for each other](bugs/clients/two-reads-deadlock-payments.md)
+- [An unfinished count showed where other users' keys lie](bugs/clients/unfinished-count-places-others-keys.md)
 - [A purge that got UNKNOWN deleted later writes](bugs/clients/unknown-delrange-lands-late.md)
 - [An `UNKNOWN` write across tags landed after the connection's next write](bugs/clients/unknown-write-lands-after-next.md)
 - [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
@@ -473,6 +483,7 @@
 - [False entries in a block beyond a gap raised no alert](bugs/command-log/false-entries-beyond-a-gap.md)
 - [False testimony, repeats and outdated commands raised no alert](bugs/command-log/false-testimony-unreported.md)
 - [Both sides of a fork gave one id to different ranges](bugs/command-log/fork-gives-one-id-twice.md)
+- [After a fork with two splits, a range's keys were not served](bugs/command-log/fork-with-two-splits-hides-keys.md)
 - [After a power cut in mid-merge, a range served nothing without approvers](bugs/command-log/frozen-range-needs-approvers.md)
 - [After an outage of two approvers, a slow date halted the log for as long again](bugs/command-log/halt-after-outage-with-slow-date.md)
 - [A wrong date at an approver's start prolonged a maintenance hold, or ended it](bugs/command-log/hold-outlives-wrong-date.md)
@@ -502,6 +513,7 @@
 
 ## Bugs: disks
 
+- [Each amendment took nodes further past `--memory`](bugs/disks/amendments-take-node-past-memory.md)
 - [A range is not repaired when one voter dies and another has its rows on a bad sector](bugs/disks/bad-sector-beside-lost-voter.md)
 - [One bad sector held up the repair of another node's copies](bugs/disks/bad-sector-blocks-repair.md)
 - [One unreadable sector kept a node restarting for ever](bugs/disks/bad-sector-never-repaired.md)
@@ -577,6 +589,7 @@
 - [A busy beat of small writes lost records with no gap](bugs/feed/busy-beat-loses-records.md)
 - [Consumers grew a feeder by gigabytes, or never passed a long beat](bugs/feed/consumers-outgrow-feeder.md)
 - [Consumers skipped records unawares, in three ways](bugs/feed/consumers-skip-records.md)
+- [One damaged file stopped an archive for good](bugs/feed/damaged-order-stops-archive.md)
 - [Feeders with users of their own could not share a folder](bugs/feed/feeders-cannot-share-folder.md)
 - [`status` and `health` knew nothing of feeders](bugs/feed/feeders-not-watched.md)
 - [Feeders and spares that never went on](bugs/feed/feeders-that-never-go-on.md)
@@ -587,10 +600,12 @@
 - [An outage gave a gap for records that every node had](bugs/feed/outage-gives-false-gap.md)
 - [A user was shown a wider `DELRANGE` than had run](bugs/feed/purge-shown-too-wide.md)
 - [A range went back after two lost disks, and the feed had no gap](bugs/feed/range-goes-back-with-no-gap.md)
+- [A restart just after a vouch hid the loss from the feed](bugs/feed/restart-forgets-doubt.md)
 - [Retired nodes erased records that were not archived](bugs/feed/retirement-erases-records.md)
 - [A settlement undid half of a payment in the feed](bugs/feed/ruling-undoes-payment.md)
 - [A second archive took records from the real one](bugs/feed/second-archive-takes-records.md)
 - [An `XRANGE` on a spare feeder lacked its last beat](bugs/feed/spare-cuts-xrange-short.md)
+- [A spare on a current mirror took the feed during a pause](bugs/feed/waiting-spare-takes-feed.md)
 
 ## Bugs: links
 
@@ -613,9 +628,11 @@
 - [New approvers knew nothing of earlier alerts](bugs/operators/alerts-lost-with-disks.md)
 - [Past 256 alerts of a kind, new ones were hidden](bugs/operators/alerts-past-256-hidden.md)
 - [One `draft apply` of four new approvers lost the command log's history](bugs/operators/apply-of-new-approvers-loses-log.md)
+- [The audit of a member omitted how it got its rights](bugs/operators/audit-of-member-omits-its-rights.md)
 - [`can-stop` counted on a node with a bad sector](bugs/operators/can-stop-counts-bad-sector.md)
 - [`can-stop` counted on a router that reached no node](bugs/operators/can-stop-counts-cut-off-router.md)
 - [`can-stop` counted a router that had just hung](bugs/operators/can-stop-counts-hung-router.md)
+- [`can-stop` overlooked cut links among approvers and from routers](bugs/operators/can-stop-ignores-cuts.md)
 - [`can-stop` called a node safe to stop with two approvers and no coordinator](bugs/operators/can-stop-ignores-other-roles.md)
 - [After an epoch the console's search lacked its history for 30 s](bugs/operators/console-history-after-epoch.md)
 - [Two hung approvers made the console blame itself](bugs/operators/console-hung-approvers.md)
@@ -627,8 +644,11 @@
 - [`draft` gave up on approvers that were starting](bugs/operators/draft-beats-starting-approver.md)
 - [An approver that caught up accused a new key of the old key's offence](bugs/operators/ended-alert-comes-back.md)
 - [Tools overlooked an epoch that went on from an empty log](bugs/operators/epoch-at-genesis-misleads-tools.md)
+- [With sites, every epoch needed `--allow undo`](bugs/operators/epoch-with-sites-needs-allow-undo.md)
 - [An export replaced an earlier file](bugs/operators/export-replaces-file.md)
-- [A settlement whose `submit` failed can take effect after its withdrawal](bugs/operators/failed-settlement-outlives-withdrawal.md)
+- [`audit --exposure` gave impossible figures](bugs/operators/exposure-ignores-sites.md)
+- [A settlement whose `submit` failed took effect after its withdrawal](bugs/operators/failed-settlement-outlives-withdrawal.md)
+- [A feeder's users were not in the audit](bugs/operators/feeders-users-go-unaudited.md)
 - [`charter --fetch` kept an amendment that the log had refused](bugs/operators/fetch-keeps-refused-amendment.md)
 - [The first step of a rotation waited for nothing](bugs/operators/first-step-waits-for-nothing.md)
 - [A full access log was paged as an accusation](bugs/operators/full-log-called-accusation.md)
@@ -644,14 +664,17 @@
 - [A password that was given in place of its file was printed](bugs/operators/password-as-argument-printed.md)
 - [The console overstated a repair of overwritten data](bugs/operators/repair-overstated.md)
 - [An alert lost the key on which copies differed](bugs/operators/repeat-hides-the-key.md)
+- [`roll --resume` succeeded while the last process was not ready](bugs/operators/resumed-roll-checks-nothing.md)
 - [The advice for waiting copies led nowhere, or made things worse](bugs/operators/retire-ends-wait-for-voter.md)
 - [A retired member's alerts hid those of its namesake](bugs/operators/reused-name-hides-alert.md)
 - [Revoked keys blocked their own rotation](bugs/operators/revoked-keys-block-their-rotation.md)
 - [A second revocation stopped ranges or the log, with no slip](bugs/operators/second-revocation-stops-ranges.md)
 - [Two proposals together stopped ranges](bugs/operators/separate-rotations-stop-ranges.md)
 - [`sign` showed a hold, and the signatures gave the cluster to removed operators](bugs/operators/sign-reviews-against-rival-charter.md)
+- [A proposal of one step stopped ranges](bugs/operators/single-step-stops-ranges.md)
 - [Submitting a split again failed while it was under way](bugs/operators/split-not-repeatable.md)
 - [Errors quoted secrets](bugs/operators/tls-key-in-log.md)
+- [A stopping router, or a tool with its key, counted as a running router](bugs/operators/tools-and-stopping-routers-count-as-running.md)
 - [`draft` and `disputes` went on with one approver's word](bugs/operators/unconfirmed-charter.md)
 - [Under the shipped unit, journald dropped most of a busy router's access log](bugs/operators/unit-drops-access-log.md)
 - [An upgrade beside a down approver could not be signed](bugs/operators/upgrade-advises-retiring-approver.md)
@@ -702,6 +725,8 @@
 - [A voter behind a slow link never caught up](bugs/repair/catch-up-slow-link.md)
 - [One of five copies leaves a lost site](bugs/repair/copy-leaves-lost-site.md)
 - [A copy that had been cut off took a second image](bugs/repair/cut-taken-for-slow-replay.md)
+- [A death during a move left two copies of three in one site](bugs/repair/death-during-move-fills-site.md)
+- [A drain stalled, and blamed a sound destination](bugs/repair/drain-blames-sound-destination.md)
 - [A drain never ended beside a node that its peers could not reach](bugs/repair/drain-blocked-beside-cut-node.md)
 - [A drained node that was killed as soon as `wait` ended never erased its data](bugs/repair/drained-node-killed-keeps-data.md)
 - [One waiting range kept an emptied disk from all its others](bugs/repair/emptied-disk-blocked-by-first-range.md)
@@ -720,12 +745,14 @@
 - [A paused holder made a copy begin its image again](bugs/repair/paused-holder-ends-stream.md)
 - [A range stopped for good in or after a move](bugs/repair/range-stops-after-move.md)
 - [A repair over a slow link sent its data six times](bugs/repair/repair-slow-link.md)
+- [A resolved name above all write numbers kept a voter from its image](bugs/repair/resolved-name-above-the-floor.md)
 - [An altered outcome leaves two holders unable to agree on an image](bugs/repair/resolved-names-differ.md)
 - [A drained node could not erase its data with the current charter file](bugs/repair/retired-node-keeps-data.md)
 - [Retired nodes stretched every timeout](bugs/repair/retired-nodes-slow-failover.md)
 - [Retiring a node erased the dropped writes that it kept](bugs/repair/retirement-erases-kept-writes.md)
 - [A second image, after a round was given up for one at an earlier index](bugs/repair/second-image-after-an-earlier-round.md)
 - [Repairs that took a second image](bugs/repair/second-images.md)
+- [A site's loss during a change of copies stopped ranges](bugs/repair/site-loss-during-resize-stops-ranges.md)
 - [An emptied disk regained four copies in three seconds](bugs/repair/slow-refill.md)
 - [A slow repair named sound nodes](bugs/repair/slow-repair-names-sound-nodes.md)
 - [Reverse listings kept a range from splitting](bugs/repair/split-at-range-end.md)
@@ -738,8 +765,12 @@
 
 ## Bugs: replication
 
+- [An entry that was altered in memory was reported as a fork](bugs/replication/altered-entry-looks-forked.md)
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
+- [A voter that was cut from a leaving one stayed in the move](bugs/replication/cut-from-the-leaving-voter.md)
+- [A cut stopped honest ranges while approvers were down or parted](bugs/replication/cut-link-beside-few-approvers.md)
 - [A node that was cut off stopped its range's reads](bugs/replication/cut-off-node-stops-reads.md)
+- [A node that heard nothing from three voters kept them from going on](bugs/replication/deaf-node-outranks-its-peers.md)
 - [A deposed leader skipped a write to keys that it had itself opened](bugs/replication/deposed-leader-skips-a-write.md)
 - [Nodes on a fork's discarded side refused to start, and advised emptying their disks](bugs/replication/discarded-branch-node-refuses-start.md)
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
@@ -751,17 +782,21 @@
 - [A forgotten term was used again, and a dropped write was not kept](bugs/replication/forgotten-term-used-again.md)
 - [A voter that has missed heavy entries cannot stand in](bugs/replication/heavy-entries-stop-a-preview.md). A range stopped when one voter died while another owed it hundreds of purges, or of writes with large replies. The links of its preview were further apart than it had room for.
 - [A follower that another held up was reported too little, and too much](bugs/replication/held-up-follower-misreported.md)
+- [A node with a hung disk kept its claim](bugs/replication/hung-disk-keeps-its-claim.md)
 - [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
 - [A leader could end ids early](bugs/replication/leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](bugs/replication/leader-tail-not-kept.md)
 - [What is still the leader's word](bugs/replication/leaders-word.md)
+- [A lying leader could have a learner report dropped writes](bugs/replication/learner-reports-dropped-writes.md)
 - [A lying node could stop a range for good](bugs/replication/left-by-a-liar.md)
 - [A liar loses writes beside one cut link](bugs/replication/liar-and-cut-link.md)
+- [A liar loses writes when its peers fail in turn](bugs/replication/liar-and-failures-in-turn.md)
 - [A liar and a lost disk made a range forget a write that its third copy had noted](bugs/replication/liar-and-lost-disk.md)
 - [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
 - [A loss went unreported after 64 merges](bugs/replication/loss-unreported-after-many-merges.md)
 - [A machine that is put back with its memory](bugs/replication/machine-put-back-with-memory.md)
+- [A voter that had missed over 131,072 purges could not stand in](bugs/replication/many-missed-purges-stop-range.md)
 - [A liar and a learner could replace a voter's history](bugs/replication/misled-learner-outvotes-a-voter.md)
 - [A new node's copy waited for good beside a lost voter](bugs/replication/new-disk-waits-for-good.md)
 - [A restart forgot that a witness had called the disk old](bugs/replication/objections-lost-in-restart.md)
@@ -769,6 +804,7 @@
 - [Two processes counted as one node](bugs/replication/old-host-returns.md)
 - [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
+- [A laggard of a range that served was offered a pardon](bugs/replication/pardon-offered-to-laggard.md)
 - [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)
 - [Stalls that were over made the next failover take 15 s](bugs/replication/past-stalls-stretch-failover.md)
 - [With two approvers down, woken nodes ignored routers for a minute](bugs/replication/paused-nodes-shut-out-routers.md)
@@ -777,13 +813,16 @@
 - [A copy that caught up across a split skipped a purge](bugs/replication/purge-skipped-across-a-split.md)
 - [A lying leader could have a read confirmed before it was sent](bugs/replication/read-confirmed-in-advance.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
+- [A reboot waited for a failed voter that had paused before](bugs/replication/reboot-waits-for-voter-that-blinked.md)
 - [An honest copy skipped a write that had a new number](bugs/replication/renumbered-write-skipped.md)
+- [A reset of links to the approvers let both ends of a cut go on](bugs/replication/reset-links-void-claims.md)
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
 - [A lying leader could hide a write behind a split](bugs/replication/split-hides-a-write.md)
 - [A range stayed stopped after its liar was revoked](bugs/replication/stopped-after-revocation.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
+- [Two lost disks let a laggard serve its old values, with no vouch](bugs/replication/two-lost-disks-serve-laggard.md)
 - [A range stopped for good after restarts amid two short terms](bugs/replication/two-short-terms.md)
 - [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)
@@ -799,5 +838,6 @@
 - [An upgrade beside a down node stopped its ranges, and every advised command was refused](bugs/upgrades/upgrade-beside-down-node-stalls.md)
 - [An upgrade beside a down node had a sound disk called old](bugs/upgrades/upgrade-calls-sound-disk-old.md)
 - [Ids that an earlier release had restored expired before their keys opened](bugs/upgrades/upgrade-in-restore-expires-ids.md)
+- [After the upgrade from format 5, a laggard waited at a snapshot's opening](bugs/upgrades/upgrade-laggard-waits-at-old-snapshot.md)
 - [After a clean stop of 0.3.0, ranges waited for operators if one node did not return](bugs/upgrades/upgrade-laggard-waits.md)
 - [The upgrade lost a write that had a new number](bugs/upgrades/upgrade-skips-a-renumbered-write.md)
