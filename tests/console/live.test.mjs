@@ -29,7 +29,7 @@ test("the page follows the repair of a rack under load", async (context) => {
   const page = await rig.page();
   await page.goto(rig.url);
   await shows(page, "census", "12 live");
-  await shows(page, "trends", /Reads[1-9].*Writes[1-9]/);
+  await shows(page, "trends", /Reads[1-9].*Logged steps[1-9]/);
   await shows(page, "trends", /in (1\d|[2-9]\d) s/);
   await shows(page, "hot", /Range \d+ on n/);
   await shows(page, "locks", /Waiting\d.*Oldest/);

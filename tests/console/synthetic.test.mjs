@@ -43,6 +43,7 @@ function node(index, tick) {
     copies: 1180 + ((index * 7) % 40) + tick,
     drifting: index === 12,
     held: false,
+    drained: false,
     silent_ms: 200,
     heard: isHeard ? heard : null,
     rates: isHeard ? rates : null,
@@ -303,6 +304,25 @@ test("made-up views", async (context) => {
 
     makeView = () => ({ ...view, current: false, state: null });
     await page.locator("#trends").waitFor({ state: "hidden" });
+  });
+
+  await context.test("the panels agree with each other, and name things by what they are", async () => {
+    const view = fullSize(0);
+    assert.ok(view.state);
+    const nodes = [node(0, 0), { ...node(105, 0), copies: 0, drained: true }];
+    const others = [...view.state.others, { name: "feeder1", role: "reader", live: false, version: null }];
+    const repair = { ...view.state.repair, stage: /** @type {const} */ ("blocked"), ranges_left: 0 };
+    const state = { ...view.state, nodes, others, repair };
+    const behind = {
+      ...problem("warning", "feed-behind", "It is behind."),
+      data: "Until `keep_feed` passes.",
+    };
+    makeView = () => ({ ...view, state, problems: [behind] });
+    await shows(page, "census", "1 drained");
+    assert.doesNotMatch(await page.locator("#racks").innerText(), /dead|down/);
+    await shows(page, "others", "Feedersfeeder1 down");
+    await shows(page, "repair", "No copy is missing, but");
+    await shows(page, "problems", "Until keep_feed passes.");
   });
 
   await context.test("hostile text stays text, and absurd numbers break nothing", async () => {

@@ -32,7 +32,8 @@ pub struct Advice {
     pub next: String,
 }
 
-/// In each sentence, `{who}` stands for the culprit.
+/// In each sentence, `{who}` stands for the culprit. An alert stays listed when its cause has passed, so one about a
+/// state that can pass by itself speaks in the past.
 struct Text {
     summary: &'static str,
     effect: &'static str,
@@ -215,10 +216,10 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
         },
         Kind::StaleHead => Text {
             summary: "Some processes could not confirm the end of the log with three approvers.",
-            effect: "They start no move until they can. Reads and writes go on.",
+            effect: "They started no move meanwhile. Reads and writes went on.",
             data: UNTOUCHED,
-            next: "If many report it, bring the approvers back. If few do, check their network. It is common \
-                   once while a large cluster starts.",
+            next: "Nothing, once the reports have stopped. Until then, bring the approvers back if many report it, and \
+                   check their network if few do. It is common once while a large cluster starts.",
         },
         Kind::CoordinatorIdle => Text {
             summary: "{who} left due work undone.",
@@ -290,15 +291,15 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
                    `countersign draft revoke {who}`, and see what it did with `countersign audit --node {who}`.",
         },
         Kind::RepairHeld if !has_culprit => Text {
-            summary: "A copy cannot get its range's data.",
-            effect: "Its range stays short of a copy, and may not serve.",
+            summary: "A copy could not get its range's data.",
+            effect: "Its range was short of a copy meanwhile, and may not have served.",
             data: (AtRisk, "One node alone may have that data, so stop, empty and retire none."),
             next: "Bring the range's other voters back. If that is impossible, sign `countersign draft vouch` where \
                    `countersign status` offers that.",
         },
         Kind::RepairHeld => Text {
-            summary: "{who} holds up the repair of a range that is short of a copy.",
-            effect: "The repair has been ordered, and does not go on.",
+            summary: "{who} held up the repair of a range that was short of a copy.",
+            effect: "The repair had been ordered, and did not go on.",
             data: (Safety::NoMargin, "The range's other copies hold every saved write."),
             next: "Check {who}'s load, disk and network. If they are sound, bring the lost node back, and then \
                    `countersign draft revoke {who}`.",
@@ -340,7 +341,7 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             next: "If it goes on, stop {who} and examine it: an honest leader hands over instead.",
         },
         Kind::LearnerStalled => Text {
-            summary: "Most of a range's copies found that {who} makes no progress.",
+            summary: "Most of a range's copies found that {who} made no progress.",
             effect: "That range will use another node for a time.",
             data: (Safe, "No copy is removed until its replacement is complete."),
             next: "Check {who}'s disk and network.",
@@ -359,7 +360,7 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
         },
         Kind::DiskFull => Text {
             summary: "{who} ran short of disk space.",
-            effect: "It accepts only deletes until it has room.",
+            effect: "It accepted only deletes meanwhile. The problem `nodes-full` is listed while that lasts.",
             data: (Safe, "Writes that it cannot keep are refused, not lost."),
             next: "Free space on {who}, add nodes, or lower its weight with `countersign draft edit {who}`.",
         },
@@ -395,10 +396,10 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             next: "Find the node that these alerts have in common, as leader or as the other copy, and `draft revoke` it.",
         },
         Kind::FeedStalled => Text {
-            summary: "The change feed is on, and its archive has taken no beat for 30 s.",
-            effect: "Consumers get no new records. Writes go on, and nodes keep their records until `keep_feed` has passed.",
-            data: (Safe, "The feed only falls behind."),
-            next: "See that every feeder runs. Its log says what it waits for.",
+            summary: "The change feed's archive took no beat for 30 s.",
+            effect: "Consumers got no new records meanwhile, and writes went on.",
+            data: (Safe, "Nodes keep their records until `keep_feed` has passed."),
+            next: "If `countersign health` still lists `feed-behind`, see that every feeder runs. Its log says what it waits for.",
         },
         Kind::FeedGap => Text {
             summary: "{who} has given up records of the change feed that were not archived.",
@@ -407,8 +408,8 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             next: "Start the feeders. If they report a gap, take a new backup, and have consumers begin again from it.",
         },
         Kind::RecordsDelayed => Text {
-            summary: "{who} has more to record than the command log takes from it for now.",
-            effect: "The audit lacks its latest purges, reads or changes of users. They wait in its data folder.",
+            summary: "{who} had more to record than the command log would take from it.",
+            effect: "Its latest purges, reads or changes of users had to wait in its data folder, unseen by the audit.",
             data: (Safe, "Only the audit is behind."),
             next: "Keep that folder until the reports stop. See the routers' access logs for the users that it names.",
         },

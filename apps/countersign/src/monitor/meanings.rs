@@ -181,6 +181,14 @@ pub const NODES_DOWN: Meaning = Meaning {
     next: "Restart them; for a whole rack, check its power and network first. Retire any that are gone for good, with `countersign draft retire`.",
 };
 
+pub const NODES_DRAINED: Meaning = Meaning {
+    severity: Warning,
+    code: "nodes-drained",
+    effect: "None. Their keys still open links until they are retired.",
+    data: (Safe, "No range has a copy on them."),
+    next: "Retire them with `countersign draft retire`.",
+};
+
 pub const NODES_UNREACHABLE: Meaning = Meaning {
     severity: Warning,
     code: "nodes-unreachable",

@@ -1,6 +1,6 @@
 //! All that the approvers said at one time, and the problems that it shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -9,7 +9,7 @@ use countersign_gateway::users;
 use countersign_types::block::QUORUM;
 use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
-use countersign_types::{Millis, Role};
+use countersign_types::{Millis, Role, Standing};
 
 use super::limits::{CERTIFICATE_WARNING, FEED_BEHIND_MS, OLD_KEY_QUIET, STANDBY_BEHIND_MS, STUCK_LOCK_MS};
 use super::meanings::*;
@@ -49,6 +49,8 @@ pub struct Reading {
     pub dead_after_ms: Millis,
     /// The silent nodes that may not be declared dead, since they are in maintenance, and until when.
     pub holds: BTreeMap<String, Millis>,
+    /// The nodes whose drain has ended, whether or not they still run.
+    pub drained: BTreeSet<String>,
 }
 
 /// What to say in place of a reading that could not be taken.
@@ -80,7 +82,14 @@ impl Reading {
             .filter(|member| member.maintenance_until_ms > time_ms)
             .map(|member| (member.name.clone(), member.maintenance_until_ms))
             .collect();
-        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms: charter.limits.dead_after_ms, holds })
+        let empty = overview.nodes.iter().filter(|node| node.copies == 0);
+        let drained = empty
+            .filter_map(|node| charter.member(charter.by_name(&node.name)?))
+            .filter(|member| member.standing == Standing::Draining)
+            .map(|member| member.name.clone())
+            .collect();
+        let dead_after_ms = charter.limits.dead_after_ms;
+        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms, holds, drained })
     }
 
     /// Why repair cannot go on, apart from the holds that operators chose.
@@ -99,7 +108,10 @@ impl Reading {
         let mut problems = Vec::from_iter(self.doubt());
         if self.is_conclusive() {
             problems.extend(outages(&self.overview));
-            problems.extend(nodes_down(&self.overview.nodes, &self.holds));
+            let (drained, in_use): (Vec<_>, _) =
+                self.overview.nodes.iter().partition(|node| self.drained.contains(&node.name));
+            problems.extend(nodes_down(&in_use, &self.holds));
+            problems.extend(nodes_drained(&drained));
             problems.extend(nodes_held(&self.holds));
             problems.extend(conditions(&self.overview, &self.obstacles()));
             problems.extend(router_faults(&self.overview, self.time_ms));
@@ -192,11 +204,11 @@ pub fn certificate_problem(owner: &str, end_ms: Option<Millis>, now_ms: Millis) 
 }
 
 /// One problem for each rack, since a rack's nodes usually fail for one cause.
-fn nodes_down(nodes: &[NodeStatus], holds: &BTreeMap<String, Millis>) -> Vec<Problem> {
+fn nodes_down(nodes: &[&NodeStatus], holds: &BTreeMap<String, Millis>) -> Vec<Problem> {
     let is_down = |node: &&&NodeStatus| !is_heard(node) && !holds.contains_key(&node.name);
     let mut racks = BTreeMap::<_, Vec<_>>::new();
     // Ordering by length first puts r2 before r10.
-    nodes.iter().for_each(|node| racks.entry((node.rack.len(), &node.rack)).or_default().push(node));
+    nodes.iter().for_each(|&node| racks.entry((node.rack.len(), &node.rack)).or_default().push(node));
     let describe = |((_, rack), members): ((_, &String), Vec<&NodeStatus>)| {
         let down: Vec<_> = members.iter().filter(is_down).map(|node| &node.name).collect();
         let (names, count, all) = (listed(down.iter().copied())?, down.len(), members.len());
@@ -220,6 +232,21 @@ fn nodes_down(nodes: &[NodeStatus], holds: &BTreeMap<String, Millis>) -> Vec<Pro
     problems.into_iter().map(|(_, problem)| problem).collect()
 }
 
+fn nodes_drained(drained: &[&NodeStatus]) -> Option<Problem> {
+    let names = listed(drained.iter().filter(|node| !is_heard(node)).map(|node| &node.name))?;
+    Some(NODES_DRAINED.found(format!("Drained and stopped, but not retired: {names}.")))
+}
+
+/// The nodes' counts are of different moments, so a range that a move hands over can be in neither's. Its copies know
+/// better: if it stays without a leader, they report that they are behind, and it is no longer whole.
+fn leaderless(overview: &Overview) -> u64 {
+    let is_moving = overview.moves_open > 0 || overview.moves_per_minute > 0;
+    if is_moving && overview.under_replicated == 0 {
+        return 0;
+    }
+    overview.ranges.saturating_sub(overview.led()).saturating_sub(overview.without_majority)
+}
+
 fn nodes_held(holds: &BTreeMap<String, Millis>) -> Option<Problem> {
     let (names, end) = (listed(holds.keys())?, date(*holds.values().min()?));
     Some(NODES_HELD.found(format!("Away for maintenance, under a hold until {end}: {names}.")))
@@ -237,7 +264,6 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
         listed(overview.nodes.iter().filter(|node| wanted(node)).map(|node| &node.name))
     };
     let silent = |role| listed(overview.others.iter().filter(|p| p.role == role && !p.live).map(|p| &p.name));
-    let leaderless = overview.ranges.saturating_sub(overview.led()).saturating_sub(overview.without_majority);
 
     let found = [
         when(overview.forked, LOG_FORKED, "The command log has forked."),
@@ -301,7 +327,7 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
             "Nodes that run, but that some routers or nodes cannot reach",
         ),
         named(nodes(&|node| node.slow), NODES_SLOW, "Slow nodes"),
-        ranges(leaderless, NO_LEADER, "Ranges between leaders"),
+        ranges(leaderless(overview), NO_LEADER, "Ranges between leaders"),
         named(silent(Role::Approver), APPROVERS_DOWN, "Approvers down"),
         named(silent(Role::Coordinator), COORDINATORS_DOWN, "Coordinators down"),
         named(silent(Role::Router), ROUTERS_DOWN, "Routers down"),
@@ -359,6 +385,10 @@ mod tests {
     }
 
     fn problems_after(change: fn(&mut Overview)) -> Vec<(String, Health)> {
+        problems_beside(&[], change)
+    }
+
+    fn problems_beside(drained: &[&str], change: fn(&mut Overview)) -> Vec<(String, Health)> {
         let mut overview = healthy();
         change(&mut overview);
         let reading = Reading {
@@ -368,6 +398,7 @@ mod tests {
             alerts: Vec::new(),
             dead_after_ms: 1,
             holds: BTreeMap::new(),
+            drained: drained.iter().map(|&name| name.into()).collect(),
         };
         let problems = reading.problems(Recent { alerts_within: Duration::ZERO });
         problems.into_iter().filter(|it| it.confirmed).map(|it| (it.code, it.severity)).collect()
@@ -402,6 +433,32 @@ mod tests {
         for (code, severity, change) in cases {
             assert_eq!(problems_after(change), [(code.to_owned(), severity)]);
         }
+    }
+
+    #[test]
+    fn a_handover_in_a_move_is_no_problem_unless_the_range_stays_without_a_leader() {
+        fn hand_over(it: &mut Overview) {
+            (it.merged.moves_open, it.merged.nodes[0].leaders) = (1, 0);
+        }
+        assert_eq!(problems_after(hand_over), []);
+        let lasting = problems_after(|it| {
+            hand_over(it);
+            it.merged.under_replicated = 1;
+        });
+        assert!(lasting.contains(&("no-leader".to_owned(), Warning)), "{lasting:?}");
+    }
+
+    #[test]
+    fn a_drained_node_that_is_stopped_is_to_be_retired_and_not_restarted() {
+        let stop = |it: &mut Overview| {
+            it.merged.nodes.push(NodeStatus {
+                name: "n2".into(),
+                state: NodeState::Dead,
+                ..Default::default()
+            })
+        };
+        assert_eq!(problems_beside(&["n2"], stop), [("nodes-drained".to_owned(), Warning)]);
+        assert_eq!(problems_after(stop), [("nodes-down".to_owned(), Warning)]);
     }
 
     #[test]

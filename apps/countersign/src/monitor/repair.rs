@@ -22,10 +22,12 @@ pub enum Stage {
     Waiting,
     /// The same, because operators have put the silent nodes under a hold.
     Held,
-    /// It will not end unless an operator acts.
+    /// Some of it cannot go on as things stand, or none could begin if it were needed.
     Blocked,
     Stalled,
     Copying,
+    /// Copies that are behind fetch what they lack, which takes no move.
+    Recovering,
     /// No copy is missing, and how many more moves will follow is not known.
     Balancing,
 }
@@ -87,7 +89,7 @@ impl Work {
             node_bytes_per_s: paces.get(paces.len() / 2).copied().unwrap_or(0.0),
             busiest_share: busiest_share.unwrap_or(1.0 / paces.len().max(1) as f64),
             live_nodes: rates.len() as u64,
-            is_blocked: overview.without_majority > 0 || (ranges_due > 0 && !reading.obstacles().is_empty()),
+            is_blocked: overview.without_majority > 0 || !reading.obstacles().is_empty(),
             is_held: !holds.is_empty(),
             death_in: silences.max().map(|ms| Duration::from_millis(dead_after_ms.saturating_sub(ms))),
         }
@@ -143,9 +145,10 @@ pub struct Forecaster {
 impl Forecaster {
     pub fn note(&mut self, now: Instant, work: Work) -> Repair {
         let (ranges_left, bytes_left) = (work.ranges_due.max(work.moves_open), work.bytes_left());
-        if ranges_left == 0 {
+        if ranges_left == 0 || (work.is_blocked && work.ranges_due == 0) {
             *self = Self::default();
-            return Repair::default();
+            let stage = if work.is_blocked { Stage::Blocked } else { Stage::Idle };
+            return Repair { stage, ..Repair::default() };
         }
         let stage = self.stage(now, &work);
         self.most_bytes_left = self.most_bytes_left.max(bytes_left);
@@ -179,6 +182,7 @@ impl Forecaster {
             Work { is_blocked: true, .. } => Stage::Blocked,
             Work { is_held: true, moves_open: 0, death_in: None, .. } => Stage::Held,
             Work { moves_open: 0, death_in, .. } if is_still || death_in.is_some() => Stage::Waiting,
+            Work { moves_open: 0, .. } => Stage::Recovering,
             _ if now - since >= STALLED_AFTER => Stage::Stalled,
             Work { ranges_due: 0, .. } => Stage::Balancing,
             _ => Stage::Copying,
@@ -294,6 +298,16 @@ mod tests {
             let repairs = follow((0..20).map(|second| Work { bytes_to_copy: 3_500 - 100 * second, ..work }));
             assert!(repairs.iter().all(|repair| repair.stage == stage && repair.seconds_left.is_none()));
         }
+    }
+
+    #[test]
+    fn an_obstacle_shows_though_no_copy_is_missing() {
+        assert_eq!(follow([Work { is_blocked: true, ..Work::default() }])[0].stage, Stage::Blocked);
+    }
+
+    #[test]
+    fn copies_that_catch_up_are_not_taken_for_moves() {
+        assert_eq!(follow([Work { moves_open: 0, ..copying(0) }])[0].stage, Stage::Recovering);
     }
 
     #[test]

@@ -31,7 +31,10 @@ enum Query {
 impl Display for Query {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self::Key(key) => write!(f, "key {}", key.escape_ascii()),
+            Self::Key(key) => match key.strip_prefix(b" ") {
+                Some(rest) => write!(f, r"key \x20{}", rest.escape_ascii()),
+                None => write!(f, "key {}", key.escape_ascii()),
+            },
             Self::Range(range) => write!(f, "range {range}"),
             Self::Member(name) => write!(f, "node {name}"),
             Self::Operator(name) => write!(f, "operator {name}"),
@@ -44,6 +47,13 @@ impl Display for Query {
 /// Everything that the text could mean, likeliest first. Any text at all could be a key.
 fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
     let key = |text: &str| Some(Query::Key(unescape(text.as_bytes())));
+    // Commands print keys in quotes. A key may have quotes or spaces of its own, so that meaning is offered too.
+    let keys = |likely: &str, literal: &str| {
+        let unquoted = likely.trim_end().strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        let mut keys = vec![key(unquoted.unwrap_or(likely)), key(literal)];
+        keys.dedup();
+        keys
+    };
     let range = |text: &str| Some(Query::Range(RangeId(number(text.trim())?)));
     let block = |text: &str| Some(Query::Block(number(text.trim().trim_start_matches('#'))?));
     let named = |kind: fn(String) -> Query, text: &str| Some(kind(text.trim().to_owned()));
@@ -54,7 +64,7 @@ fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
         false => vec![name, key(text)],
     };
     let meanings = match word.to_ascii_lowercase().as_str() {
-        "key" => vec![key(rest)],
+        "key" => keys(rest.trim_start(), rest),
         "range" => vec![range(rest).or(key(text))],
         "block" => vec![block(rest).or(key(text))],
         "node" | "approver" | "coordinator" | "router" => or_key(named(Query::Member, rest)),
@@ -63,7 +73,7 @@ fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
         _ => {
             let names = [named(Query::Member, text), operator(text), named(Query::Rack, text)];
             // A space that was pasted with a key is far likelier than a key that ends in one.
-            let others = [range(text), block(text), key(text.trim())];
+            let others = [range(text), block(text)].into_iter().chain(keys(text.trim(), text.trim()));
             names.map(|name| name.filter(&is_known)).into_iter().chain(others).collect()
         }
     };
@@ -105,6 +115,7 @@ enum Subject {
     Member {
         name: String,
         role: Role,
+        is_feeder: bool,
         rack: String,
         address: String,
         standing: Standing,
@@ -165,7 +176,9 @@ pub fn search(Replay { auditor, history, earlier }: &Replay, text: &str, skip: u
         Query::Member(name) => match member(map.charter(), name) {
             Some(Member { role, rack, address, standing, .. }) => {
                 let ranges = map.charter().by_name(name).map(|id| map.ranges_on(id)).unwrap_or_default();
-                let member = Subject::Member { name: name.clone(), role, rack, address, standing, ranges };
+                let is_feeder = charter.by_name(name).is_some_and(|id| charter.feeders.contains(&id));
+                let member =
+                    Subject::Member { name: name.clone(), role, is_feeder, rack, address, standing, ranges };
                 (member, newest_first(history.of_member(name)))
             }
             None => nothing(format!("The charter names no {name}.")),
@@ -255,6 +268,16 @@ mod tests {
         assert_eq!(meanings("range of motion"), ["key range of motion"]);
         assert_eq!(meanings("99999999999999999999999"), ["key 99999999999999999999999"]);
         assert_eq!(meanings(""), ["key "]);
+    }
+
+    #[test]
+    fn quotes_and_spaces_before_a_key_are_offered_as_part_of_it_but_not_taken_so() {
+        assert_eq!(meanings(r#""a b" "#), ["key a b", r#"key \"a b\""#]);
+        assert_eq!(meanings(r#"key " a""#), [r"key \x20a", r#"key \" a\""#]);
+        assert_eq!(meanings("key  a"), ["key a", r"key \x20a"]);
+        for offered in [r"key \x20a", r#"key \"a b\""#] {
+            assert_eq!(meanings(offered), [offered]);
+        }
     }
 
     #[test]

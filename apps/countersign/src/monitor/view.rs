@@ -58,6 +58,7 @@ struct Node<'a> {
     copies: u32,
     drifting: bool,
     held: bool,
+    drained: bool,
     silent_ms: Millis,
     heard: Option<Heard<'a>>,
     rates: Option<Rates>,
@@ -128,7 +129,7 @@ impl<'a> View<'a> {
 
 impl<'a> State<'a> {
     pub fn new(
-        Reading { time_ms, overview, alerts, holds, .. }: &'a Reading,
+        Reading { time_ms, overview, alerts, holds, drained, .. }: &'a Reading,
         trend: &'a Trend,
         recent: Recent,
     ) -> Self {
@@ -139,6 +140,7 @@ impl<'a> State<'a> {
             copies: node.copies,
             drifting: overview.drift.contains(&node.name),
             held: holds.contains_key(&node.name),
+            drained: drained.contains(&node.name),
             silent_ms: node.silent_ms,
             heard: Heard::new(node),
             rates: trend.by_node.get(&node.name).copied(),

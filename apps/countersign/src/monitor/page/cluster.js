@@ -22,6 +22,7 @@ const SIGNS = {
   slow: "S",
   drifting: "↑",
   draining: "↓",
+  drained: "0",
 };
 
 /** @param {Rates} rates */
@@ -29,10 +30,11 @@ const commitMs = (rates) => (rates.writes > 0 ? rates.commit_ms / rates.writes :
 
 /** @param {State} state @param {boolean} isCurrent */
 export function trends({ history, time_ms }, isCurrent) {
+  // Nodes count what they log. A client's write is one step within a tag, and several across tags.
   /** @type {[string, (value: number) => string, (point: Point) => number][]} */
   const figures = [
     ["Reads", (value) => `${about(value)}/s`, (point) => point.reads],
-    ["Writes", (value) => `${about(value)}/s`, (point) => point.writes],
+    ["Logged steps", (value) => `${about(value)}/s`, (point) => point.writes],
     ["Mean commit time", (value) => `${about(value)} ms`, commitMs],
     ["Requests shed", (value) => `${about(value)}/s`, (point) => point.refused],
     ["Copying", (value) => `${bytes(value)}/s`, (point) => point.copied_bytes],
@@ -59,13 +61,13 @@ export function trends({ history, time_ms }, isCurrent) {
 }
 
 /** The worst that is true of a node. @param {StorageNode} node @param {string[]} accused @returns {keyof typeof SIGNS} */
-export function condition({ name, state, drifting, held, heard }, accused) {
-  if (!heard) return held ? "held" : state;
+export function condition({ name, state, drifting, held, drained, heard }, accused) {
+  if (!heard) return drained ? "drained" : held ? "held" : state;
   if (accused.includes(name)) return "accused";
   if (heard.unreachable_from.length > 0) return "unreachable";
   if (heard.disk_full) return "full";
   if (heard.slow) return "slow";
-  return drifting ? "drifting" : state;
+  return drained ? "drained" : drifting ? "drifting" : state;
 }
 
 /** @param {State} state */
@@ -95,7 +97,7 @@ export function racks({ nodes, alerts }) {
     .toSorted(([one], [other]) => inOrder(one, other))
     .map(([rack, members]) => {
       const isHeld = members.every((node) => node.held);
-      const isDown = !isHeld && members.every((node) => !node.heard);
+      const isDown = !isHeld && members.every((node) => !node.heard) && members.some((node) => !node.drained);
       const news = isHeld ? " is on hold" : isDown && " is down";
       const heading = element("h3", isDown ? "down" : "", rack, news);
       return keyed(rack, element("div", "rack", heading, element("div", "", ...members.map(cell))));
@@ -113,7 +115,7 @@ export function nodeFigures({ copies, silent_ms, heard, rates }) {
     `${bytes(heard.stored_bytes)} stored`,
     `${bytes(heard.free_bytes)} free`,
     rates && `${count(rates.reads)} reads/s`,
-    rates && `${count(rates.writes)} writes/s`,
+    rates && `${count(rates.writes)} logged steps/s`,
     `syncs in ${count(heard.sync_ms)} ms`,
     heard.paused_percent > 0 && `held up ${count(heard.paused_percent)}% of the time`,
     heard.unreachable_from.length > 0 && `unreachable from ${heard.unreachable_from.join(", ")}`,
@@ -195,6 +197,8 @@ export function others({ others: processes, coordinator, alerts }) {
       ["Approvers", badges("approver")],
       ["Coordinators", badges("coordinator")],
       ["Routers", badges("router")],
+      // No other reader is watched.
+      ["Feeders", processes.some(({ role }) => role === "reader") && badges("reader")],
     ]),
   ];
 }

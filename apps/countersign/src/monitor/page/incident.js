@@ -59,7 +59,7 @@ function data(problems, state) {
   const rank = ({ safety }) => Object.keys(SAFETY).indexOf(safety);
   const [worst] = [...open, ...recent].toSorted((a, b) => rank(b) - rank(a));
   if (!worst || worst.safety === "safe") return [...SAFETY.safe, quiet("Every range has all its copies.")];
-  return [...SAFETY[worst.safety], quiet(`${worst.summary} ${worst.data}`)];
+  return [...SAFETY[worst.safety], quiet(prose(`${worst.summary} ${worst.data}`))];
 }
 
 /** @param {Problem[]} problems @returns {Answer} */
@@ -113,7 +113,7 @@ function accused(state) {
   return [
     "critical",
     verdict,
-    quiet(`${latest.advice.summary} ${latest.advice.effect}`),
+    quiet(prose(`${latest.advice.summary} ${latest.advice.effect}`)),
     quiet(hearsay(latest)),
     quiet(whoCoordinates(state, names)),
     quiet(names.length > ACCUSED_NAMED && links("node", names)),
@@ -124,7 +124,7 @@ function accused(state) {
 function repair(progress) {
   const { stage, ranges_left, moves_done, bytes_done, bytes_left, bytes_per_s } = progress;
   const { seconds_left: seconds, seconds_to_death } = progress;
-  const tally = `${counted(moves_done, "move")} done, ${count(ranges_left)} to go`;
+  const tally = `${counted(moves_done, "move")} done, ${counted(ranges_left, "range")} to go`;
   // Nodes know only an upper bound of the bytes, and the time follows from that.
   const copying = [
     bar(bytes_done / (bytes_done + bytes_left)),
@@ -143,15 +143,21 @@ function repair(progress) {
     case "held":
       return ["busy", "On hold", quiet(`${counted(ranges_left, "range")} waiting for maintenance to end.`)];
     case "blocked": {
+      const why = "The problems say what it waits for.";
+      if (ranges_left === 0)
+        return ["warning", "Blocked", quiet(`No copy is missing, but work is held up. ${why}`)];
       const others = bytes_per_s > 0 && ` Other ranges are being copied at ${bytes(bytes_per_s)}/s.`;
       return [
         "critical",
         "Blocked",
-        quiet("It cannot go on as things stand. The problems say what it waits for.", others),
+        quiet(`Some ranges cannot be repaired as things stand. ${why}`, others),
+        quiet(tally),
       ];
     }
     case "stalled":
       return ["warning", "No progress", quiet(`Nothing has been copied lately · ${tally}`)];
+    case "recovering":
+      return ["busy", "Catching up", quiet(`No move is open. ${counted(ranges_left, "range")} to go.`)];
     case "balancing":
       return ["ok", "Balancing", quiet(`No copy is missing. ${counted(ranges_left, "move")} open.`)];
     case "copying":
@@ -189,7 +195,7 @@ export function answers(problems, state) {
 }
 
 /** @param {Safety} safety @param {string} why */
-const safetyLine = (safety, why) => span(tag(...SAFETY[safety]), " ", why);
+const safetyLine = (safety, why) => span(tag(...SAFETY[safety]), " ", prose(why));
 
 /** Every live problem is in view. Those of one code, such as racks that are down, share their advice.
  * @param {Problem[]} problems */
@@ -202,7 +208,7 @@ export function failures(problems) {
     const lines = reports.map((report) => element("p", "report", report));
     const rest = lines.splice(REPORTS_SHOWN);
     const advice = [
-      quiet(`${effect} ${why}`),
+      quiet(prose(`${effect} ${why}`)),
       ...lines,
       rest.length > 0 && disclosure("more", [`${count(rest.length)} more`], ...rest),
       element("p", "", element("b", "", "Next: "), prose(next)),
@@ -227,7 +233,7 @@ export function alertLine(alert, nowMs) {
     ),
     quiet(hearsay(alert)),
     isUrgent && element("p", "report", alert.detail),
-    element("p", "", advice.effect),
+    element("p", "", prose(advice.effect)),
     isUrgent && element("p", "", element("b", "", "Next: "), prose(advice.next)),
     quiet(`${alert.kind} · ${counted(alert.count, "report")} · last at ${time(alert.last_seen_ms, nowMs)}`),
   ];

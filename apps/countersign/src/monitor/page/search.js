@@ -61,7 +61,7 @@ function describe(subject, state) {
       return [key === null ? `Range ${range}` : `This key belongs to range ${range}`, where];
     }
     case "member": {
-      const { name, role, rack, address, standing, ranges } = subject;
+      const { name, role, is_feeder, rack, address, standing, ranges } = subject;
       const node = state?.nodes.find((each) => each.name === name);
       const version = state?.others.find((each) => each.name === name && each.live)?.version;
       const about = facts([
@@ -72,7 +72,7 @@ function describe(subject, state) {
         ["Figures", node && nodeFigures(node).join(" · ")],
         ["Ranges", links("range", ranges, RANGES_LINKED)],
       ]);
-      return [`${role[0].toUpperCase()}${role.slice(1)} ${name}`, about];
+      return [`${is_feeder ? "Feeder" : role[0].toUpperCase() + role.slice(1)} ${name}`, about];
     }
     case "operator":
       return [

@@ -47,7 +47,7 @@ export interface State {
 }
 
 export interface Repair {
-  stage: "idle" | "waiting" | "held" | "blocked" | "stalled" | "copying" | "balancing";
+  stage: "idle" | "waiting" | "held" | "blocked" | "stalled" | "copying" | "recovering" | "balancing";
   ranges_left: number;
   moves_done: number;
   bytes_done: number;
@@ -77,6 +77,7 @@ export interface StorageNode {
   copies: number;
   drifting: boolean;
   held: boolean;
+  drained: boolean;
   silent_ms: number;
   heard: Heard | null;
   rates: Rates | null;
@@ -172,6 +173,7 @@ export type Subject =
       kind: "member";
       name: string;
       role: string;
+      is_feeder: boolean;
       rack: string;
       address: string;
       standing: string;
