@@ -4,12 +4,14 @@ use std::fmt::{self, Display, Formatter};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use countersign_credentials::{FileError, check_private, read_text};
 use countersign_types::Millis;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::{Error, InconsistentKeys, ServerConfig};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::der_parser::oid;
@@ -42,7 +44,37 @@ pub struct Tls {
     pub expires_unix_ms: Millis,
     /// What some clients refuse it for, and others overlook.
     flaws: Vec<&'static str>,
+    offer: Arc<Offer>,
+}
+
+/// Gives every client the one pair, and notes whether any asks for its [`Host::Label`].
+#[derive(Debug)]
+struct Offer {
+    pair: Arc<CertifiedKey>,
     hosts: Vec<Host>,
+    is_label_in_use: AtomicBool,
+}
+
+impl ResolvesServerCert for Offer {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_asked = |host: &Host| matches!(host, Host::Label(it) if hello.server_name() == Some(it));
+        if self.hosts.iter().any(is_asked) {
+            self.is_label_in_use.store(true, Ordering::Relaxed);
+        }
+        Some(self.pair.clone())
+    }
+}
+
+impl Offer {
+    /// The hosts that clients may depend on.
+    fn needed(&self) -> impl Iterator<Item = Host> {
+        self.hosts.iter().filter_map(|host| match host {
+            Host::Label(name) => {
+                self.is_label_in_use.load(Ordering::Relaxed).then(|| Host::Subject(name.clone()))
+            }
+            host => Some(host.clone()),
+        })
+    }
 }
 
 /// Something that a certificate is for. Names are in lower case.
@@ -52,7 +84,7 @@ enum Host {
     Address(IpAddr),
     /// A common name, which only some clients go by, and only if there is no other name.
     Subject(String),
-    /// One of a single word, beside addresses. It may change with each renewal.
+    /// One of a single word, beside addresses. It may change with each renewal, unless a client has asked for it.
     Label(String),
 }
 
@@ -101,13 +133,16 @@ impl TlsFiles {
         }
         // Any of its hosts may be the one that clients ask for, unless it has expired and so has no clients.
         let in_use = in_force.filter(|old| old.expires_unix_ms >= countersign_net::now().unix_ms);
-        let is_dropped = |old: &&Host| {
-            !matches!(old, Host::Label(_)) && !renewed.hosts.iter().any(|new| new.stands_for(old))
-        };
-        if let Some(host) = in_use.and_then(|old| old.hosts.iter().find(is_dropped)) {
+        let needed = Vec::from_iter(in_use.into_iter().flat_map(|old| old.offer.needed()));
+        let Offer { hosts, is_label_in_use, .. } = &*renewed.offer;
+        if let Some(host) = needed.iter().find(|old| !hosts.iter().any(|new| new.stands_for(old))) {
             let reason = format!("unlike the one in force, it is not for {host}; restart if that is meant");
             return Err(FileError::new(&self.certificate, reason));
         }
+        // Clients that keep their connections do not ask again.
+        let mut labels = hosts.iter().filter(|host| matches!(host, Host::Label(_)));
+        is_label_in_use
+            .store(labels.any(|it| needed.iter().any(|old| it.stands_for(old))), Ordering::Relaxed);
         Ok(renewed)
     }
 
@@ -136,13 +171,14 @@ impl TlsFiles {
             other => bad_certificate(format!("TLS cannot use its first certificate: {other}")),
         })?;
 
+        let offer = Arc::new(Offer { pair: pair.into(), hosts, is_label_in_use: false.into() });
         // The default would include TLS 1.2 whenever another crate of the program compiles that in.
         let config = ServerConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring supports TLS 1.3")
             .with_no_client_auth()
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(pair)));
-        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws, hosts })
+            .with_cert_resolver(offer.clone());
+        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws, offer })
     }
 }
 

@@ -278,3 +278,34 @@ fn a_renewal_is_for_a_host_only_if_clients_would_match_it() {
         renew(&old, naming(good), &key).expect(good);
     }
 }
+
+#[test]
+fn a_common_name_that_a_client_has_asked_for_is_no_mere_label() {
+    let pair = KeyPair::generate().unwrap();
+    let key = pair.serialize_pem();
+    let named = |name: &str| {
+        certificate(&pair, |params| {
+            params.subject_alt_names = vec![SanType::IpAddress([127, 0, 0, 1].into())];
+            params.distinguished_name.push(DnType::CommonName, name);
+        })
+    };
+    let old = load(named("router"), &key).unwrap();
+    let ask_for = |name: &'static str| {
+        let config = rustls::ClientConfig::builder_with_provider(old.config.crypto_provider().clone());
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let config = config.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+        let mut client = rustls::ClientConnection::new(config.into(), name.try_into().unwrap()).unwrap();
+        let (mut server, mut hello) =
+            (rustls::ServerConnection::new(old.config.clone()).unwrap(), Vec::new());
+        client.write_tls(&mut hello).unwrap();
+        server.read_tls(&mut &hello[..]).unwrap();
+        server.process_new_packets().unwrap();
+    };
+    ask_for("other");
+    renew(&old, named("renewed"), &key).unwrap();
+    ask_for("Router");
+    let kept = renew(&old, named("router"), &key).unwrap();
+    for in_force in [&old, &kept] {
+        assert!(renew(in_force, named("renewed"), &key).unwrap_err().contains("it is not for router"));
+    }
+}

@@ -1,6 +1,6 @@
 # Renewals of a certificate with only a common name were misjudged
 
-**Found by** the independent test of [the comparison of hosts](renewal-misjudges-hosts.md). One case is open.
+**Found by** the independent test of [the comparison of hosts](renewal-misjudges-hosts.md).
 
 **How it showed.** The certificate in force had its host only as its common name. A renewal was refused if it kept that name and gained an address, or had a wildcard for it.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** A renewal that keeps its addresses may change a common name with no dot, although clients may use it, as with `localhost`. Nothing tells that from a label, and refusing it would let good certificates expire. The script of this name is expected to fail in that case.
+**A third case.** A renewal that kept its addresses could change a common name with no dot, although clients used it, as with `localhost`. We first thought that nothing tells that from a label such as `router-2027`, and refusing every change would let good certificates expire. But a client names the host that it wants in its handshake. So the server now notes whether any has asked for the label, and carries that across renewals. The test is `a_common_name_that_a_client_has_asked_for_is_no_mere_label`. A client that sends no server name, or has not connected since the router started, still leaves no such trace.
