@@ -13,7 +13,7 @@ Each account is a tag. Whatever a call changes, in however many accounts and ban
     reserve:north          the cents that a bank has for paying other banks
     netting:ID             what each bank paid or received in one netting, or else netting-declined:ID
 
-Any call here may be repeated, by redis-py, by this module or by a restarted program, and money still moves
+Any call here may be repeated, by this module or by a restarted program, and money still moves
 once. Every posting is one ATOMIC command with two guards. ONCE gives a repeat the first reply, even a
 refusal, but forgets after 72 hours. The condition that the posting has neither a record nor a note that it
 was declined holds for good.
@@ -32,6 +32,8 @@ from pathlib import Path
 from typing import Any, Self
 
 import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 PAGE_PAIRS = 1000
 RETRY_PAUSE_S = 0.05
@@ -78,11 +80,14 @@ class Record:
 class Routers:
     """Connections to a cluster. Use one for each thread, and send only commands that are safe to repeat."""
 
-    def __init__(self, routers: Sequence[str], password: str, user: str | None = None) -> None:
+    def __init__(
+        self, routers: Sequence[str], password: str, user: str | None = None, **options: Any
+    ) -> None:
+        """The options are redis-py's. For TLS, give `ssl=True, ssl_ca_certs=FILE`."""
+        # Its own retries all go to one router, so a hung one would hold each call up for a minute.
+        options = {"username": user, "password": password, "retry": Retry(NoBackoff(), 0)} | options
         addresses = [router.rpartition(":") for router in routers]
-        self._clients = [
-            redis.Redis(host, int(port), username=user, password=password) for host, _, port in addresses
-        ]
+        self._clients = [redis.Redis(host, int(port), **options) for host, _, port in addresses]
 
     def call(self, *command: Word) -> Any:
         """Repeats a command, on each router in turn, until it has a definite answer."""
@@ -122,8 +127,10 @@ class Routers:
 class Ledger:
     """Use one for each thread."""
 
-    def __init__(self, routers: Sequence[str], password: str) -> None:
-        self._routers = Routers(routers, password)
+    def __init__(
+        self, routers: Sequence[str], password: str, user: str | None = None, **options: Any
+    ) -> None:
+        self._routers = Routers(routers, password, user, **options)
 
     def open_bank(self, bank: str, cents: int) -> None:
         _check_positive(cents)
@@ -236,8 +243,11 @@ class Ledger:
     def trial_balance(self) -> int:
         """All the accounts' money at one moment, free and held. Posting goes on."""
         with self._snapshot() as at:
-            pairs = self._routers.pairs("{", *at)
-            return sum(int(cents) for key, cents in pairs if key.partition("}:")[2] in ("balance", "held"))
+            # Other tags have balances too, such as a settlement account's books.
+            accounts = [account for account, _ in self._routers.pairs("account:", *at)]
+            keys = [_key(account, name) for account in accounts for name in ("balance", "held")]
+            pages = (keys[start : start + PAGE_PAIRS] for start in range(0, len(keys), PAGE_PAIRS))
+            return sum(int(cents or 0) for page in pages for cents in self._routers.call(*at, "MGET", *page))
 
     def reconcile(self) -> int:
         """Checks each account against its records and returns all their money. Run it while nothing posts."""

@@ -97,8 +97,8 @@ impl Writer {
         };
         ensure!(
             reached.is_none_or(holds),
-            "{} lacks beats that this feeder has archived; give the right --to, or to begin a new archive, give an empty \
-             place and an empty --data-dir",
+            "{} lacks beats that this feeder has archived; give the right --to, or to go on without those beats, give an \
+             empty --data-dir",
             archive.vault
         );
         ensure!(
