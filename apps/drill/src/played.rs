@@ -59,8 +59,8 @@ pub struct Twins {
     pub fork: Option<Fork>,
     pub rewrite: Rewrite,
     pub overhear: Overhear,
-    /// The drill answers the twins' pings for this node, so that they do not notice when it is paused.
-    pub covers_for: Option<ProcessId>,
+    /// The drill answers the twins' pings for these nodes, so that they do not notice when those are paused.
+    pub covers_for: Vec<ProcessId>,
     /// Each node's last answer to a ping, and how the first twin last addressed it.
     pongs: BTreeMap<ProcessId, Message>,
     starts: BTreeMap<ProcessId, Between>,
@@ -113,7 +113,7 @@ impl Played {
             fork: None,
             rewrite: Box::new(|_, message| Some(message)),
             overhear: Box::new(|_, message, _| Some(message)),
-            covers_for: None,
+            covers_for: Vec::new(),
             pongs: BTreeMap::new(),
             starts: BTreeMap::new(),
             their_starts: BTreeMap::new(),
@@ -172,7 +172,7 @@ impl Twins {
     /// No one hears the second twin's pings. Left unanswered, it would shut its peers out, and then take a new start id
     /// that no one records.
     fn answer_ping(&mut self, now: Now, twin: Twin, peer: Peer, message: &Message) {
-        let is_unheard = (twin == Twin::Second && self.fork.is_some()) || self.covers_for == Some(peer.id);
+        let is_unheard = (twin == Twin::Second && self.fork.is_some()) || self.covers_for.contains(&peer.id);
         if let Some(pong) = self.pongs.get(&peer.id)
             && is_unheard
             && matches!(message, Message::Health(HealthMessage::Ping { .. }))

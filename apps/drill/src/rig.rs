@@ -207,6 +207,14 @@ impl Rig<'_> {
         Ok(())
     }
 
+    /// For the short steps that put right what a drill has done to the cluster.
+    pub fn even_if_interrupted(&mut self, act: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let interrupted = std::mem::take(&mut self.interrupted);
+        let acted = act(self);
+        self.interrupted = interrupted;
+        acted
+    }
+
     /// Waits at most `time` for `find` to find something.
     pub fn within<T>(
         &mut self,

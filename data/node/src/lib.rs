@@ -65,7 +65,7 @@ mod work;
 #[cfg(feature = "alterations")]
 pub use alterations::pretend_sizes;
 pub use boot::{Disks, OpenError};
-pub use limits::{Options, PINNED_LOG_FACTOR};
+pub use limits::{Options, PINNED_LOG_FACTOR, REVIVED_WITHIN_MS};
 pub use node::Node;
 pub use node::stop::Stopping;
 pub use node::view::CopyView;

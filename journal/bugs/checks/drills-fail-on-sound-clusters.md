@@ -10,4 +10,4 @@
 
 **Test.** The scripts `drills-fail-on-sound-cluster-with-sites` and `feed-fails-false-answer-drill`.
 
-**Left.** `denied-write` with five copies, `forged-deaths` just after nodes have started, and `funnel` with sites and few ranges.
+[Three more](drills-fail-on-new-or-wide-clusters.md) had other causes.

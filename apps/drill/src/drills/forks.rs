@@ -127,7 +127,7 @@ pub(super) fn with_a_range(
         rig.played()?.twins.rewrite = Box::new(conceal);
         let others = Vec::from_iter(others);
         let acted = act(rig, &shape, &others, counter);
-        take_back_claims(rig, &shape, &others).and(acted)
+        rig.even_if_interrupted(|rig| take_back_claims(rig, &shape, &others)).and(acted)
     })?;
     counter.map_or(Ok(()), |mut it| it.check_end(rig, "have the range lose that write for good"))
 }
@@ -194,10 +194,13 @@ pub fn denied_write(rig: &mut Rig) -> Result<()> {
 fn deny_a_write(rig: &mut Rig) -> Result<bool> {
     let mut is_elected = false;
     with_a_range(rig, false, |rig, shape, others, counter| {
-        let (&laggard, rest) = others.split_last().context("the range has no other voter")?;
-        fork(rig, shape, &[(rest, Twin::First), (&[laggard], Twin::Second)], Twin::First)?;
-        rig.played()?.twins.covers_for = Some(laggard.node);
-        let outage = rig.stop(&[laggard.node])?;
+        // Each half is a majority together with the played node.
+        let (rest, laggards) = others.split_at(others.len() / 2);
+        let laggard = *laggards.last().context("the range has no other voter")?;
+        fork(rig, shape, &[(rest, Twin::First), (laggards, Twin::Second)], Twin::First)?;
+        let paused = Vec::from_iter(laggards.iter().map(|seat| seat.node));
+        rig.played()?.twins.covers_for = paused.clone();
+        let outage = rig.stop(&paused)?;
         rig.idle(UNTIL_SILENT)?;
         // The laggard may have been the leader, which the twins then go on following.
         let Some(count) = counter.ask(rig, &counter.increment(), TRY_FOR)? else { return Ok(()) };
@@ -205,7 +208,7 @@ fn deny_a_write(rig: &mut Rig) -> Result<bool> {
 
         // The second twin has never seen that write, and will vote for the laggard, which is made to stand as it wakes.
         let watch = rig.watch(Kind::ForkedRange, None)?;
-        fork(rig, shape, &[(&[laggard], Twin::Second)], Twin::Second)?;
+        fork(rig, shape, &[(laggards, Twin::Second)], Twin::Second)?;
         let played = rig.played()?;
         let copy = played.twins.copy(Twin::Second, shape.range)?;
         let (from, term, after) = (copy.copy, copy.term + 1, copy.last);

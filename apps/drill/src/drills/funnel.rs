@@ -34,30 +34,41 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
     let start = rig.view.ledger.clone();
     let (height, before) = (start.head().height, copies_on(start.map(), owned));
 
-    let (mut moves, mut most_held) = (0, before);
-    let reported = rig.until("the drift warning is raised", |rig| {
-        let (coordinator, commands) = (rig.map().coordinator(), greedy_moves(rig, owned));
+    let (mut moves, mut leaning, mut most_held, mut last_move) = (0, 0, before, Instant::now());
+    let warning = rig.until("the drift warning is raised", |rig| {
+        let (coordinator, (commands, leans)) = (rig.map().coordinator(), greedy_moves(rig, owned));
         if commands.is_empty() {
-            return rig.idle(STATUS_EVERY).map(|()| None);
+            // Among few ranges, the rules can leave the attacker no move before a warning is due.
+            let is_spent = leaning < DRIFT_MOVES && last_move.elapsed() >= LEAST_STALL;
+            return rig.idle(STATUS_EVERY).map(|()| is_spent.then_some(None));
         }
+        leaning += leans;
         let watch = rig.watch_after(&earlier, Kind::Drift, Some(coordinator));
         moves +=
             rig.offer(rig.sign_batch(coordinator, rig.head(), commands)?)?.map_or(0, |j| j.verdict.approved);
         most_held = most_held.max(copies_on(rig.map(), owned));
         if rig.events_since(height).any(|event| matches!(event, Event::Drift { .. })) {
-            return rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch)).map(Some);
+            return rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch)).map(|it| Some(Some(it)));
         }
         // A copy that is leaving counts against the cap until it has left.
-        rig.within(LEAST_STALL, |rig| Ok((rig.map().orders().len() == 0).then_some(()))).map(|_| None)
+        rig.within(LEAST_STALL, |rig| Ok((rig.map().orders().len() == 0).then_some(())))?;
+        last_move = Instant::now();
+        Ok(None)
     })?;
     let is_over_cap = was_overfilled(&start, rig.blocks_since(height), owned)?;
-    rig.record("fill chosen nodes past their cap with moves that the rules allow", is_over_cap, reported);
-    rig.figure("moves_before_warning", moves.into());
+    let (what, is_warned) =
+        ("fill chosen nodes past their cap with moves that the rules allow", warning.is_some());
+    match warning {
+        Some(reported) => rig.record(what, is_over_cap, reported),
+        None => rig
+            .record_unreported(format!("{what}, of which there are too few here for a warning"), is_over_cap),
+    }
+    rig.figure(if is_warned { "moves_before_warning" } else { "moves_without_warning" }, moves.into());
     rig.figure("owned_copies_before", before);
     rig.figure("owned_copies_at_most", most_held);
 
     // Every range may be resting by now.
-    let went_on = match held_back(rig.map()) {
+    let went_on = match held_back(rig.map()).filter(|_| is_warned) {
         Some(_) => rig.attempt("go on after the warning", Refusal::Drifting, held_back),
         None => Ok(()),
     };
@@ -107,7 +118,8 @@ fn copies_on(map: &Map, nodes: &[ProcessId]) -> u64 {
 }
 
 /// Brings owned nodes together where it can. Where they are full, it makes room by giving up lone copies.
-fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
+/// Also counts the moves that lean.
+fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> (Vec<Command>, usize) {
     const GAIN: usize = 2;
     let map = rig.map();
     let worth = |request: &Move| {
@@ -121,15 +133,18 @@ fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
     let mut wanted: Vec<_> = legal_moves(map).map(|request| (worth(&request), request)).collect();
     wanted.sort_by_key(|(worth, _)| Reverse(*worth));
 
-    let (mut dry_run, mut commands) = (rig.view.ledger.dry_run(), Vec::new());
+    let (mut dry_run, mut commands, mut leaning) = (rig.view.ledger.dry_run(), Vec::new(), 0);
     let best = wanted.first().map_or(0, |(worth, _)| *worth);
     let most = if best >= GAIN { DRIFT_MOVES } else { 1 };
     for (_, request) in wanted.into_iter().take_while(|(worth, _)| *worth >= best.min(GAIN)) {
-        if commands.len() < most && dry_run.try_move(&request).is_ok() {
+        if commands.len() < most
+            && let Ok(leans) = dry_run.try_move(&request)
+        {
             commands.push(Command::Move(request));
+            leaning += usize::from(leans);
         }
     }
-    commands
+    (commands, leaning)
 }
 
 /// A split's upper half draws a new window. Any voter can have one ordered, but the leader must agree.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use countersign_chain::Ledger;
 use countersign_coordinator::{Outlook, Planner};
-
+use countersign_node::REVIVED_WITHIN_MS;
 use countersign_rules::{Batch, Command, Entry};
 use countersign_types::ProcessId;
 use countersign_types::block::{Block, CertifiedBlock, QUORUM};
@@ -120,6 +120,8 @@ pub fn forged_deaths(rig: &mut Rig) -> Result<()> {
     let (approvers, rack) = (rig.view.approvers(), rig.some_rack());
     rig.dial(&approvers[..1], &approvers)?;
     let (watch, head) = rig.until("approvers take the forged blocks", |rig| {
+        // A node that its peers have only just begun to hear may really have been dead, so they would accuse no one.
+        rig.idle(Duration::from_millis(REVIVED_WITHIN_MS))?;
         let earlier = rig.alerts()?;
         rig.await_lull()?;
         let mut ledger = rig.view.ledger.clone();
