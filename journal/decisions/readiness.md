@@ -34,3 +34,4 @@ No container engine was at hand. The test uses the kernel's namespaces, and moun
 | Nodes count their neighbours by address. With no memory limit, each container would take half of the host | It assumes its whole rack |
 
 go-redis and valkey-go could not be installed where we test, so their handshakes and retries are still only imitated.
+We looked again for go-redis 9, which is the client most apt to resend. Our machines reach no Go module proxy. Debian 12 packages only its versions 2 and 5, and conda-forge has no package of that name. So CI still imitates it. An independent test did run 9.21 and 9.24 by hand, from their source.
