@@ -16,8 +16,10 @@ def test_a_hung_router_costs_one_timeout(cluster: Cluster) -> None:
     cluster.send(["router1"], signal.SIGSTOP)
     try:
         began = time.monotonic()
-        routers.call("PING")
-        assert time.monotonic() - began < 10
+        # The signal takes a moment to stop the router.
+        while time.monotonic() - began < 2:
+            routers.call("PING")
+        assert 4 < time.monotonic() - began < 12
     finally:
         cluster.send(["router1"], signal.SIGCONT)
 
