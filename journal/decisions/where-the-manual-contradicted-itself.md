@@ -5,7 +5,7 @@ The stronger promise stays unless it was a slip of the pen, or cannot be kept. W
 
 | One page said | Another said | Outcome |
 |---|---|---|
-| Three sites lose no write with one | A death during a move leaves two copies in one site | **Open.** The promise stays |
+| Three sites lose no write with one | A death during a move leaves two copies in one site | [The code was mended](../bugs/repair/death-during-move-fills-site.md) |
 | Revoking a liar brings its ranges back | They can stay stopped | **Open.** The promise stays |
 | A node stays within a tenth of its memory | Watches and large commands exceed it | **Open.** The promise stays |
 | After a rack's loss clients see only a pause | 18,239 requests failed on many machines | **Open,** for congested machines. The promise stays, and 210 nodes on one machine kept it |

@@ -169,6 +169,25 @@ fn neither_a_leader_nor_a_follower_can_give_a_range_two_histories() {
 }
 
 #[test]
+fn a_false_death_is_reported_in_a_new_cluster_and_a_write_is_denied_among_five_copies() {
+    let spec =
+        Spec { nodes: 7, racks: 7, ranges: 16, arguments: vec!["--copies=5".into()], ..Spec::default() };
+    let cluster = Stopping(Cluster::start(spec));
+    for name in ["forged-deaths", "denied-write"] {
+        passed(name, drill(&cluster.0, name, &["--no-load"]).output().unwrap());
+    }
+}
+
+#[test]
+fn a_funnel_that_runs_out_of_moves_passes_and_says_so() {
+    let spec = Spec { nodes: 9, racks: 9, ranges: 9, arguments: vec!["--sites=3".into()], ..Spec::default() };
+    let cluster = Cluster::start(spec);
+    let output = drill(&cluster, "funnel", &["--no-load"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("too few here for a warning"), "{output:?}");
+}
+
+#[test]
 fn a_statement_counts_once_and_a_fickle_node_fills_no_log() {
     rehearse(default_cluster(), &GROUPS[11].repeat(2), &[]);
 }
