@@ -45,6 +45,9 @@ struct Progress {
     not_dead: usize,
     moves_per_minute: u64,
     blocked: Vec<String>,
+    /// No move may be possible for these, so they are not waited for.
+    short_of_racks: u64,
+    short_of_sites: u64,
 }
 
 pub fn run(Args { dead, nodes, within, json, access }: Args) -> Result<()> {
@@ -71,7 +74,7 @@ pub fn run(Args { dead, nodes, within, json, access }: Args) -> Result<()> {
     if json {
         say_json(&progress);
     } else if progress.done {
-        say(format_args!("done after {}", seconds(started.elapsed().as_secs())));
+        say(format_args!("done after {}{}", seconds(started.elapsed().as_secs()), progress.shortfall()));
     }
     ensure!(progress.done, "not done in time: {}; the work goes on, so `wait` again", progress.summary());
     Ok(())
@@ -99,6 +102,8 @@ impl Progress {
             not_dead: doomed.into_iter().flatten().filter(|&&node| !map.is_dead(node)).count(),
             moves_per_minute: overview.moves_per_minute,
             blocked: overview.blocked.clone(),
+            short_of_racks: overview.short_of_racks,
+            short_of_sites: overview.short_of_sites,
         };
         let is_current =
             overview.fresh && [overview.charter, map.charter().number] == [panel.charter().number; 2];
@@ -127,6 +132,12 @@ impl Progress {
         ]
     }
 
+    fn shortfall(&self) -> String {
+        let short = [(self.short_of_racks, "rack"), (self.short_of_sites, "site")];
+        let describe = |(count, place)| format!("; {count} ranges would still stop with one {place}");
+        short.into_iter().filter(|&(count, _)| count > 0).map(describe).collect()
+    }
+
     fn summary(&self) -> String {
         let left = self.work().into_iter().filter(|&(count, _)| count > 0);
         let mut parts: Vec<_> = left.map(|(count, what)| format!("{count} {what}")).collect();
@@ -150,4 +161,11 @@ fn copies_to_drain(map: &Map) -> u64 {
 
 fn seconds(count: u64) -> humantime::FormattedDuration {
     humantime::format_duration(Duration::from_secs(count))
+}
+
+#[test]
+fn an_end_of_the_moves_is_not_passed_off_as_safety() {
+    assert_eq!(Progress::default().shortfall(), "");
+    let crowded = Progress { short_of_racks: 4, ..Progress::default() };
+    assert_eq!(crowded.shortfall(), "; 4 ranges would still stop with one rack");
 }
