@@ -9,6 +9,7 @@ only then is copied 1,000 times. The router buffers 8 MB for each connection, an
 CONTROL=1: each pipeline reads 1,000 different keys of that size, in one tag.
 """
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -37,6 +38,6 @@ with Cluster(nodes=3, racks=3, ranges=1, memory="256MiB", dead_after="10m") as c
         verdict(False, "the router has ended")
     peak = peak_mib(c.processes["router1"]["pid"])
     verdict(
-        peak < 1536,
+        peak < int(os.environ.get("MOST_MIB", 1536)),
         f"the router took {peak} MiB, and itself counts {buffered_mib(own)} MiB against its bound of 512",
     )

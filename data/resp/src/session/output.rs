@@ -14,6 +14,8 @@ use crate::limits::MAX_HELD_BYTES;
 /// A buffer that has grown to this size takes no further reply, so that none is ever moved. And a text this large
 /// is written from where it lies, since copying it would cost more than the extra system calls.
 const PIECE_BYTES: usize = 128 << 10;
+/// The end of one string, and the length of the next.
+const BETWEEN_TEXTS_BYTES: usize = 24;
 /// For each thread.
 const SPARE_BUFFERS: usize = 16;
 /// With this much waiting, the client is taken not to be reading.
@@ -32,6 +34,8 @@ pub(super) struct Output {
     /// They go out before `last`.
     pieces: VecDeque<Piece>,
     pieces_bytes: usize,
+    /// What their buffers have room for beyond their ends.
+    unused_bytes: usize,
     last: Vec<u8>,
     written: usize,
     /// Whether `last` has an error in it.
@@ -77,30 +81,52 @@ impl Output {
     #[inline]
     fn push_text(&mut self, text: Buffer, start: usize) {
         if text.len() < PIECE_BYTES {
+            self.make_room(text.len() - start + BETWEEN_TEXTS_BYTES);
             return self.last.extend_from_slice(&text[start..]);
         }
         self.close_last();
+        self.push_piece(text, start);
+    }
+
+    /// A buffer ends just short of [`PIECE_BYTES`], since the allocator would round a little more up by a quarter.
+    #[inline]
+    fn make_room(&mut self, bytes: usize) {
+        if self.last.len() + bytes > PIECE_BYTES {
+            self.close_last();
+        }
+        if self.last.len() + bytes > self.last.capacity().max(PIECE_BYTES / 2) {
+            self.last.reserve_exact(bytes.max(PIECE_BYTES - self.last.len()));
+        }
+    }
+
+    /// Buffers grow by doubling, so a text is moved to one of its own size. A large one that leaves next is not worth that.
+    fn push_piece(&mut self, mut text: Buffer, start: usize) {
+        let is_next_and_large = self.pieces_bytes < PIECE_BYTES && text.len() >= 2 * PIECE_BYTES;
+        if text.capacity() > text.len() + text.len() / 8 && !is_next_and_large {
+            text = text.to_vec().into();
+        }
         self.pieces_bytes += text.len() - start;
+        self.unused_bytes += text.capacity() - text.len();
         self.pieces.push_back(Piece::Text(text, start));
     }
 
     #[cold]
     fn close_last(&mut self) {
-        let mut last = std::mem::take(&mut self.last);
+        let last = std::mem::take(&mut self.last);
         if std::mem::take(&mut self.has_error) && self.pieces_bytes >= UNREAD_BYTES {
             let compressed = lz4_flex::compress_prepend_size(&last);
             self.pieces_bytes += compressed.len();
             return self.pieces.push_back(Piece::Compressed(compressed[..].into()));
         }
-        self.pieces_bytes += last.len() - self.written;
-        last.shrink_to(2 * last.len());
-        self.pieces.push_back(Piece::Text(last.into(), std::mem::take(&mut self.written)));
+        let written = std::mem::take(&mut self.written);
+        self.push_piece(last.into(), written);
     }
 
-    /// What has been written of a buffer that cannot be freed yet.
+    /// What its buffers take besides: the bytes that have been written, and the room that was never filled.
     #[inline]
     pub(super) fn spent_bytes(&self) -> usize {
-        self.written + if let Some(Piece::Text(_, start)) = self.pieces.front() { *start } else { 0 }
+        let written = if let Some(Piece::Text(_, start)) = self.pieces.front() { *start } else { 0 };
+        self.written + written + self.unused_bytes + self.last.capacity() - self.last.len()
     }
 
     /// The memory that its unwritten bytes take, which is none only if all is written.
@@ -124,11 +150,13 @@ impl Output {
             *start += written;
             self.pieces_bytes -= written;
             if *start == text.len() {
+                self.unused_bytes -= text.capacity() - text.len();
                 self.pieces.pop_front();
             }
             if let Some(Piece::Compressed(compressed)) = self.pieces.front() {
                 let text = lz4_flex::decompress_size_prepended(compressed).expect("it was compressed here");
                 self.pieces_bytes = self.pieces_bytes + text.len() - compressed.len();
+                self.unused_bytes += text.capacity() - text.len();
                 self.pieces[0] = Piece::Text(text.into(), 0);
             }
             return;
@@ -164,6 +192,19 @@ mod tests {
             output.advance(count, &mut Vec::new());
         }
         assert!(written == expected && output.len() == 0);
+    }
+
+    #[test]
+    fn replies_that_wait_take_little_more_than_their_length_and_all_of_that_counts() {
+        let mut output = Output::default();
+        (0..1_000).for_each(|_| output.open(&mut Vec::new()).push_string(vec![0; 8_000].into(), 8_000));
+        while output.len() > 0 {
+            let capacity = |piece: &Piece| if let Piece::Text(text, _) = piece { text.capacity() } else { 0 };
+            let taken = output.last.capacity() + output.pieces.iter().map(capacity).sum::<usize>();
+            assert!(output.len() + output.spent_bytes() == taken && taken < 8_500_000, "{taken}");
+            output.advance(output.next().len().min(50_000), &mut Vec::new());
+        }
+        assert_eq!(output.spent_bytes(), 0);
     }
 
     proptest! {
