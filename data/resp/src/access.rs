@@ -61,6 +61,7 @@ pub struct Denials(pub(crate) Vec<(Ticket, Record)>);
 
 impl Denials {
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: &Outcome) {
+        service.note_unclaimed(result);
         if changes_write_once_key(result) {
             self.0.extract_if(.., |(own, _)| *own == ticket).for_each(|(_, record)| service.log(record));
         }

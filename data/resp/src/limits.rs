@@ -8,6 +8,10 @@ use countersign_types::rate::Rate;
 /// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
 /// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
 pub const ANSWER_WITHIN_MS: Millis = 3_750;
+pub(crate) const CLIENT_TIMEOUT_MS: Millis = 5_000;
+/// Replies that leave at the last moment have this long to reach go-redis, whatever its version, on a link of 10 Mbit/s.
+pub(crate) const LATE_TRANSFER_MS: Millis = 300;
+pub(crate) const SLOW_LINK_BYTES_PER_MS: usize = 1_250;
 /// A router whose ticks come late ends requests earlier by as much, up to this.
 pub(crate) const MAX_LAG_MS: Millis = 500;
 /// go-redis up to 9.21 resends after 3 s, so its requests have this much less time.

@@ -4,6 +4,8 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
+use countersign_types::command::{Command, Reply};
+use countersign_types::snapshot::{Manage, Managed, SnapshotId};
 use countersign_types::{Hash, Millis};
 use foldhash::fast::FixedState;
 
@@ -11,6 +13,8 @@ use crate::access::{AccessLog, Record};
 use crate::counts::{CommandCount, CommandCounts};
 use crate::cursors::Cursors;
 use crate::info::Info;
+use crate::lanes::Outcome;
+use crate::limits::SMALL_RESULT_BYTES;
 use crate::session::room::Room;
 use crate::user::User;
 
@@ -37,6 +41,8 @@ pub struct Service {
     secrets: Arc<AtomicU64>,
     pub(crate) refused: u64,
     pub(crate) spare_buffers: Vec<Vec<u8>>,
+    /// Snapshots that were made too late for any client to get their tokens.
+    unclaimed: Vec<SnapshotId>,
 }
 
 impl Service {
@@ -59,6 +65,7 @@ impl Service {
             secrets: Arc::new(seed.into()),
             refused: 0,
             spare_buffers: Vec::new(),
+            unclaimed: Vec::new(),
         }
     }
 
@@ -66,6 +73,24 @@ impl Service {
     pub fn set_users(&mut self, users: Vec<User>) {
         self.users = users.into_iter().map(Arc::new).collect();
         self.users_edition += 1;
+    }
+
+    /// For a result that no client will get.
+    #[cold]
+    pub(crate) fn note_unclaimed(&mut self, result: &Outcome) {
+        if let Ok(reply) = result
+            && reply.len() < SMALL_RESULT_BYTES
+            && let Some(Reply::Snapshots(managed)) = reply.decode()
+            && let Managed::Created(id, _) = *managed
+        {
+            self.unclaimed.push(id);
+        }
+    }
+
+    /// The next command that belongs to no connection. Its result is of no use.
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.unclaimed.pop().map(|id| Command::Snapshots(Manage::Drop(id).into()))
     }
 
     /// Says what the connections of all threads hold together.

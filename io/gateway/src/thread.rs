@@ -17,13 +17,15 @@ use countersign_types::{Millis, Now};
 use mio::Waker;
 
 use crate::gauges::Gauges;
-use crate::limits::{DIVIDED_TURN_MS, SWEEP_EVERY_MS, WRITES_IN_A_ROW};
+use crate::limits::{DIVIDED_TURN_MS, MAX_CONNECTIONS, SWEEP_EVERY_MS, WRITES_IN_A_ROW};
 use crate::shard::{Input, Shard};
 
 /// While writes wait for the access log. That is about as long as a sync takes.
 const ASK_LOG_EVERY: Duration = Duration::from_millis(1);
 
 const PREFETCHED_RESULTS: usize = 8;
+/// For the commands of no connection. It names a slot that cannot exist.
+const UNOWNED_TAG: u64 = (MAX_CONNECTIONS as u64) << u32::BITS;
 
 /// The gateway's end. The thread ends when this is dropped.
 pub struct Handle {
@@ -137,7 +139,12 @@ impl Thread {
             .for_each(|ahead| self.shard.prefetch(self.dispatcher.router.peek_done(ahead)));
         while let Some((tag, result)) = self.dispatcher.poll_encoded(now) {
             self.shard.prefetch(self.dispatcher.router.peek_done(PREFETCHED_RESULTS));
-            self.shard.handle_result(tag, result);
+            if tag != UNOWNED_TAG {
+                self.shard.handle_result(tag, result);
+            }
+        }
+        while let Some(command) = self.shard.service.poll_command() {
+            self.dispatcher.submit(now, UNOWNED_TAG, command);
         }
     }
 }

@@ -6,6 +6,7 @@ use countersign_types::{Failure, Millis, encoded, prefetch};
 use super::Session;
 use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, TRY_AGAIN};
+use crate::job::Task;
 use crate::lanes::{Entry, State};
 use crate::limits::{ANSWER_WITHIN_MS, MAX_LAG_MS};
 use crate::scatter::Joined;
@@ -56,7 +57,7 @@ impl Session {
 
     /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
     /// it then waits only for its turn. A write must not run after its client may have given up, so its time
-    /// also ends that of the reads before it.
+    /// also ends that of the reads before it. And a `SNAPSHOT` has its extra time only while that makes no other request late.
     fn must_give_up(&self, now_ms: Millis) -> bool {
         let (is_flowing, now_ms) = (self.is_flowing(now_ms), self.deadline_clock(now_ms));
         let is_late = |entry: &Entry| {
@@ -64,8 +65,13 @@ impl Session {
                 + entry.job.as_ref().map_or(ANSWER_WITHIN_MS, |job| job.task.patience_ms())
                 <= now_ms
         };
-        let mut unstarted = self.waiting.front().map(|it| it.began_ms(self.pace.paced_ms)).into_iter();
-        self.lanes.unanswered().next().is_some_and(is_late)
+        let is_next_late = self
+            .waiting
+            .front()
+            .is_some_and(|it| it.began_ms(self.pace.paced_ms) + ANSWER_WITHIN_MS <= now_ms);
+        let is_snapshot =
+            |entry: &Entry| entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Snapshots { .. }));
+        self.lanes.unanswered().next().is_some_and(|it| is_late(it) || (is_next_late && is_snapshot(it)))
             && (!is_flowing
                 || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
                 || self
@@ -73,7 +79,7 @@ impl Session {
                     .scattering
                     .as_ref()
                     .is_some_and(|it| it.writes && it.arrived_ms + ANSWER_WITHIN_MS <= now_ms)
-                || unstarted.any(|arrived_ms| arrived_ms + ANSWER_WITHIN_MS <= now_ms))
+                || is_next_late)
     }
 
     /// Replies that have waited for an earlier one have left the processor's caches, so several are fetched together.
@@ -99,7 +105,13 @@ impl Session {
     #[inline]
     fn answer_oldest(&mut self, service: &mut Service) {
         let oldest = self.lanes.answered;
-        let state = std::mem::take(&mut self.lanes[oldest].state);
+        let mut state = std::mem::take(&mut self.lanes[oldest].state);
+        if self.must_shed(&self.lanes[oldest], service.now_ms) {
+            state = match state {
+                State::Settled(_) => State::Settled(Err(Failure::Overloaded)),
+                _ => State::Done(Frame::Overloaded),
+            };
+        }
         if self.parts.scattering.is_some()
             && matches!(state, State::Settled(Err(_)))
             && self.is_oldest_scattering()
@@ -179,7 +191,9 @@ impl Session {
     fn pass(&mut self) {
         let entry = &self.lanes[self.lanes.answered];
         self.pace.unwritten_ms.get_or_insert(entry.arrived_ms);
-        self.pace.has_written |= entry.writes();
+        if entry.writes() {
+            self.pace.wrote_ms = Some(entry.arrived_ms);
+        }
         self.held.pending_bytes -= entry.bytes as usize;
         self.held.writing_bytes -= entry.writing_bytes as usize;
         self.lanes.answered += 1 + usize::from(entry.seats);

@@ -173,6 +173,9 @@ impl Session {
         if result == Err(Failure::Unknown) {
             self.note_doubt(ticket);
         }
+        if self.lanes.place(ticket.0) < self.lanes.answered {
+            service.note_unclaimed(&result);
+        }
         let result = self.keep_if_room(ticket, result);
         // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
         if self.is_flowing(service.now_ms)

@@ -13,9 +13,10 @@ use super::room::Room;
 use super::{Admission, Session};
 use crate::lanes::Entry;
 use crate::limits::{
-    ANSWER_WITHIN_MS, HELD_BACK_MS, HUNG_CLIENT_MS, LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS,
-    MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS,
-    SHARE_REQUESTS, SHORT_PIPELINE_BYTES, STALLED_MS,
+    ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS, LEAST_REQUEST_BYTES,
+    MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
+    ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES, SLOW_LINK_BYTES_PER_MS,
+    SMALL_RESULT_BYTES, STALLED_MS,
 };
 use crate::login::Lapse;
 use crate::service::Service;
@@ -62,7 +63,8 @@ pub(super) struct Pace {
     pub(super) unwritten_ms: Option<Millis>,
     /// When the request or the transaction began that its client has yet to finish.
     pub(super) unfinished_ms: Option<Millis>,
-    pub(super) has_written: bool,
+    /// When the last write arrived that has been answered.
+    pub(super) wrote_ms: Option<Millis>,
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
     is_cut_short: bool,
@@ -175,7 +177,7 @@ impl Session {
     /// If its client has never sent a write: since when it has had replies to fetch, or a request or a transaction to finish.
     pub fn reader_behind_since_ms(&self) -> Option<Millis> {
         let since_ms = self.pace.unwritten_ms.into_iter().chain(self.pace.unfinished_ms).min();
-        since_ms.filter(|_| !self.pace.has_written && self.held.writing_bytes == 0)
+        since_ms.filter(|_| !self.has_any_write())
     }
 
     /// For input that may have lain unread since `since_ms`, with `bytes` of its pipeline come so far. If that wait counts
@@ -277,12 +279,45 @@ impl Session {
     }
 
     fn may_have_written(&self) -> bool {
-        self.pace.has_written || !self.is_answered()
+        self.pace.wrote_ms.is_some() || !self.is_answered()
+    }
+
+    #[inline]
+    fn has_any_write(&self) -> bool {
+        self.pace.wrote_ms.is_some() || self.held.writing_bytes > 0
+    }
+
+    /// Whether a write that has been answered may be of the pipeline that is coming in.
+    pub(super) fn has_just_written(&self, now_ms: Millis) -> bool {
+        self.pace.wrote_ms.is_some_and(|wrote_ms| now_ms < wrote_ms + OVERDUE_MS)
+    }
+
+    /// Whether a large result of a read must give way to an error. It has been held up, and on a slow link could no longer
+    /// reach a client that would then resend its writes.
+    #[inline]
+    pub(super) fn must_shed(&self, entry: &Entry, now_ms: Millis) -> bool {
+        if !self.login.library.times_whole_pipelines() || entry.writes() || !entry.has_left {
+            return false;
+        }
+        let (began_ms, bytes) = (self.pace.began_ms(entry), entry.bytes as usize);
+        let left_ms =
+            (began_ms + ANSWER_WITHIN_MS + LATE_TRANSFER_MS).saturating_sub(self.deadline_clock(now_ms));
+        now_ms >= began_ms + STALLED_MS
+            && bytes >= SMALL_RESULT_BYTES
+            && self.has_any_write()
+            && self.output.len() + bytes > left_ms as usize * SLOW_LINK_BYTES_PER_MS
+    }
+
+    /// Whether its client would have timed out by now, if it were still writing a pipeline that it had begun by `since_ms`.
+    pub fn is_past_writing(&self, since_ms: Millis, now_ms: Millis) -> bool {
+        self.login.library.times_whole_pipelines()
+            && !self.parser.is_midway()
+            && now_ms + self.login.library.earlier_ms() >= since_ms + CLIENT_TIMEOUT_MS
     }
 
     /// Whether its client may send more before it has read the reply to a write.
     pub fn may_send_before_reading(&self) -> bool {
-        self.pace.has_written && !self.login.library.takes_turns()
+        self.pace.wrote_ms.is_some() && !self.login.library.takes_turns()
     }
 
     /// When the time of input begins that the caller dates at `arrived_ms`.

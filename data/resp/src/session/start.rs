@@ -96,7 +96,8 @@ impl Session {
             Request::Snapshots(manage) => {
                 let manage = self.allow(service, |user| user.authorize_snapshots(manage))?;
                 // A late reply could have the writes before it sent again.
-                let may_be_late = !(self.starting.has_waited && self.resends_pipelines());
+                let follows_write = self.starting.has_waited || self.has_just_written(service.now_ms);
+                let may_be_late = !(follows_write && self.resends_pipelines());
                 let task = Task::Snapshots {
                     extra_ms: if may_be_late { service.info.snapshot_extra_ms } else { 0 },
                 };

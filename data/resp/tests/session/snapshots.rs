@@ -2,7 +2,7 @@
 
 use countersign_resp::{ANSWER_WITHIN_MS, Info};
 use countersign_types::command::{Command, Reply};
-use countersign_types::snapshot::{Managed, Refusal};
+use countersign_types::snapshot::{Manage, Managed, Refusal, SnapshotId};
 
 use crate::world::World;
 
@@ -76,4 +76,37 @@ fn a_large_cluster_gets_longer_to_make_a_snapshot() {
     assert_eq!(world.take_output(), "");
     world.wait_until(ANSWER_WITHIN_MS + 15_000);
     assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"]);
+}
+
+fn of_large_cluster() -> World {
+    let mut world = World::new();
+    world.service.info = Info { snapshot_extra_ms: 15_000, ..Info::default() }.into();
+    world
+}
+
+#[test]
+fn a_slow_snapshot_holds_up_no_write_past_its_time_and_is_dropped_if_it_comes_after_its_refusal() {
+    let mut world = of_large_cluster();
+    world.send("SNAPSHOT CREATE; INCR a");
+    let create = world.take_only_command();
+    world.wait_until(ANSWER_WITHIN_MS);
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"; 2]);
+    world.complete(create);
+    assert_eq!(world.take_commands(), []);
+    assert_eq!(world.service.poll_command(), Some(Command::Snapshots(Manage::Drop(SnapshotId(1)).into())));
+}
+
+/// The write may have its reply before the rest of its pipeline is read.
+#[test]
+fn a_slow_snapshot_makes_no_client_resend_a_write_before_it() {
+    for (began_ms, answers) in [(100, 1), (4_000, 0)] {
+        let mut world = of_large_cluster();
+        world.script("CLIENT SETINFO LIB-NAME redis-py; INCR a => +OK :1");
+        world.service.now_ms = began_ms;
+        world.wait_until(began_ms);
+        world.send("SNAPSHOT CREATE");
+        world.take_only_command();
+        world.wait_until(began_ms + ANSWER_WITHIN_MS);
+        assert_eq!(world.take_first_words().len(), answers);
+    }
 }

@@ -196,3 +196,27 @@ fn tracking_is_accepted_only_as_far_as_it_promises_nothing() {
          MULTI; GET a; EXEC => +OK +QUEUED *1 $1 1",
     );
 }
+
+/// One timer of go-redis covers all of a pipeline's replies, and their way to it.
+#[test]
+fn large_reads_that_a_stuck_one_has_held_up_give_way_to_the_reply_to_a_write() {
+    for (name, write, stuck_ms, are_shed) in [
+        ("go-redis", "INCR a", 2_400, true),
+        ("go-redis", "INCR a", 500, false),
+        ("go-redis", "GET a", 2_400, false),
+        ("redis-py", "INCR a", 2_400, false),
+    ] {
+        let mut world = World::new();
+        world.call_elsewhere(&format!("SET large {}", "v".repeat(1 << 20)));
+        world.call(&format!("CLIENT SETINFO LIB-NAME {name}"));
+        world.send(&format!("GET down; {write}{}; GET small", "; GET large".repeat(20)));
+        let stuck = world.run_all_but("down");
+        world.service.now_ms = stuck_ms;
+        world.complete(stuck);
+        world.run_commands();
+        let replies = world.take_output();
+        assert_eq!(replies.len() < 1 << 20, are_shed, "{name}, {write}, after {stuck_ms} ms");
+        assert_eq!(replies.contains("-TRYAGAINLATER"), are_shed);
+        assert!(replies.ends_with("$-1") && replies.starts_with("$-1 :1") == (write == "INCR a"));
+    }
+}

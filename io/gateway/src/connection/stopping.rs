@@ -74,7 +74,12 @@ impl Connection {
         if let (Phase::Open, LastByte::Given { input_ms }) = (self.phase, self.last_byte) {
             return self.await_rest(input_ms, now_ms);
         }
-        if !self.may_have_all() || now_ms < self.read_ms + STALLED_INPUT_MS {
+        // A client that is taken for go-redis may share its connection among callers, and never pause.
+        let is_past_writing =
+            |since_ms| self.session.is_past_writing(since_ms + SERVE_WHILE_STOPPING_MS, now_ms);
+        if !self.may_have_all()
+            || (now_ms < self.read_ms + STALLED_INPUT_MS && !self.stopping_ms.is_some_and(is_past_writing))
+        {
             return;
         }
         if !self.session.may_go_on(now_ms) || (self.is_hurried && self.session.looks_whole()) {
