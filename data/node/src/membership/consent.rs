@@ -10,7 +10,6 @@ use countersign_types::report::Kind;
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Bytes, Millis, ProcessId, RangeId, RulesVersion, Signature, Signed, Span, Version};
 
-use super::resize;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::gauge::{Gauge, Gauged};
@@ -81,9 +80,9 @@ impl Consents {
             Step::Freeze | Step::Absorb => false,
             Step::AddLearner => true,
             Step::Abandon { .. } if stage == Stage::Undoing => true,
-            Step::Reweigh => remove.is_none() || resize::can_shrink(copy),
+            Step::Reweigh => remove.is_none() || can_shrink(copy),
             Step::Remove { seat, failed: true } if !copy.shape().minors.iter().all(Option::is_none) => {
-                resize::cannot_wait(copy, order, seat, env, out)
+                cannot_wait(copy, order, seat, env, out)
             }
             Step::Promote | Step::Join { .. } | Step::Remove { failed: false, .. }
                 if waits_for_settlement(copy, order, step, env) =>
@@ -102,11 +101,12 @@ impl Consents {
                     || (is_given_up(copy, seat.node, env) && may_leave(order, seat, env))
                     || (Some(seat) == add && must_be_undone(copy, order, env, out))
             }
-            Step::Remove { failed: false, .. } if add.is_none() => resize::can_shrink(copy),
+            Step::Remove { failed: false, .. } if add.is_none() => can_shrink(copy),
             Step::Remove { seat, failed: false } => Some(seat) != add,
             Step::Split => {
                 let Task::Split { at, child } = &order.task else { return false };
-                is_free(*child, at, env) && (copy.raft.leads() || self.sees_need_to_split(copy, at, env, out))
+                is_free(copy, *child, at, env)
+                    && (copy.raft.leads() || self.sees_need_to_split(copy, at, env, out))
             }
             Step::Abandon { stalled: false } => {
                 is_overtaken(copy, order, env)
@@ -185,9 +185,12 @@ fn waits_for_settlement(copy: &State, order: &Order, step: Step, env: &Env) -> b
     is_judge && !copy.summary.disputes.is_empty() && cause != Cause::Repair && leaving.is_none_or(is_holder)
 }
 
-/// Whether this node can hold a split's child. A branch of the log that an epoch has discarded may have given out its id.
-pub fn is_free(child: RangeId, at: &Bytes, env: &Env) -> bool {
-    env.local.partners.first_keys.get(&child).is_none_or(|start| start == at)
+/// Whether the id of a split's child is its own. A branch of the log that an epoch has discarded may have given out the id of
+/// any that was ordered before the epoch, and under the earlier rules after it too.
+pub fn is_free(copy: &State, child: RangeId, at: &Bytes, env: &Env) -> bool {
+    let lineage = env.chain.ledger().lineage();
+    env.chain.warrant(copy.range()).is_none_or(|it| !lineage.is_superseded(it.header.charter))
+        && env.local.partners.first_keys.get(&child).is_none_or(|start| start == at)
 }
 
 /// The step that seats an order's new copy, against the voter that this copy would have it replace.
@@ -207,7 +210,7 @@ pub fn lost_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> 
 }
 
 /// The dead come before the stalled, and the order's source before others.
-pub fn lost_voters(
+fn lost_voters(
     copy: &State,
     order: &Order,
     env: &Env,
@@ -225,6 +228,18 @@ fn may_leave(order: &Order, seat: Seat, env: &Env) -> bool {
     order.task.leaving().contains(&seat)
         || order.task.arriving().contains(&seat)
         || env.chain.map().may_leave_instead(order.range, seat.node)
+}
+
+/// A voter that leaves may hold the one right version of a disputed row, or be the last checked copy.
+fn can_shrink(copy: &State) -> bool {
+    copy.summary.disputes.is_empty() && copy.is_checked()
+}
+
+/// Whether a minor may leave without the consent of three that stay: it has failed, or the open order holds up the repair
+/// of a voter that is lost.
+pub fn cannot_wait(copy: &State, order: &Order, minor: Seat, env: &Env, out: &mut Actions) -> bool {
+    out.push(Action::Probe(minor.node));
+    env.has_failed(minor.node) || (can_shrink(copy) && lost_voters(copy, order, env, out).next().is_some())
 }
 
 /// Whether the log calls the voter dead or stalled, and this copy sees that for itself.

@@ -226,8 +226,7 @@ impl Work {
             }
             // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
             // along only with what operators signed, or what it found necessary itself.
-            // The child's voters would follow this node, which could not hold it.
-            Task::Split { at, child } if !is_free(*child, at, env) => return give_up,
+            Task::Split { at, child } if !is_free(copy, *child, at, env) => return give_up,
             Task::Split { at, .. } => {
                 let reason = env.chain.map().split_reason(order.range);
                 let is_justified = split_at == Some(at) || reason == SplitReason::Operators;

@@ -4,8 +4,8 @@ use countersign_raft::Environment;
 use countersign_rules::step::Stage;
 use countersign_types::order::{Order, Seat, Step};
 
-use super::consent::{is_overtaken, lost_voters};
-use crate::action::{Action, Actions};
+use super::consent::{cannot_wait, is_overtaken};
+use crate::action::Actions;
 use crate::env::Env;
 use crate::range::state::State;
 
@@ -34,16 +34,4 @@ pub fn choose(
             Some(Step::Remove { seat, failed: cannot_wait(copy, order, seat, env, out) })
         }
     }
-}
-
-/// A voter that leaves may hold the one right version of a disputed row, or be the last checked copy.
-pub fn can_shrink(copy: &State) -> bool {
-    copy.summary.disputes.is_empty() && copy.is_checked()
-}
-
-/// Whether a minor may leave without the consent of three that stay: it has failed, or the open order holds up the repair
-/// of a voter that is lost.
-pub fn cannot_wait(copy: &State, order: &Order, minor: Seat, env: &Env, out: &mut Actions) -> bool {
-    out.push(Action::Probe(minor.node));
-    env.has_failed(minor.node) || (can_shrink(copy) && lost_voters(copy, order, env, out).next().is_some())
 }

@@ -163,6 +163,24 @@ fn under_the_third_rules_no_split_takes_the_id_of_a_copy_that_holds_data() {
     KEYS.iter().for_each(|key| cluster.assert_holds(key));
 }
 
+/// No voter can know whether a discarded branch gave its child's id to a range on other nodes.
+#[test]
+fn a_split_that_was_ordered_before_an_epoch_is_given_up_and_can_be_ordered_again() {
+    let (mut cluster, _) = filled(4);
+    cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
+    let voters = cluster.voters();
+    voters.into_iter().for_each(|node| cluster.stop(node));
+    cluster.order_split("d");
+    cluster.run(2_000);
+    assert!(cluster.map().order(FIRST).is_some());
+    cluster.begin_epoch(cluster.head());
+    voters.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_until("the order ended", |it| it.map().order(FIRST).is_none());
+    assert_eq!(cluster.map().range_count(), 1, "it split under an id from before the epoch");
+    cluster.split_and_settle("d");
+    cluster.catch_up_and_check();
+}
+
 /// The other two voters know nothing of the namesake, and would consent.
 #[test]
 fn a_leader_gives_up_a_split_whose_childs_id_another_of_its_copies_has() {
