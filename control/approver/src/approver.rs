@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, Denial, Handled, OpenError, Start};
-use countersign_rules::{Entry, Event, Overfill, Pairing};
+use countersign_rules::{Dismissal, Entry, Event, Overfill, Pairing};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::report::{Alert, Kind, Report};
 use countersign_types::status::{RangeAtRisk, Status};
@@ -383,6 +383,12 @@ impl Approver {
                 chain.report(now, report);
             }
             for event in events {
+                if let Event::Turned { to, why: Dismissal::Idle, .. } = *event
+                    && self.neglect.has_log_crawled(now.steady_ms)
+                {
+                    tracing::warn!(to = chain.charter().name(to), "the log is slow, and the turn has passed");
+                    continue;
+                }
                 let has_convicted = |coordinator| self.testifier.has_convicted(coordinator, chain.map());
                 if let Some(report) =
                     outcomes::of_event(event, chain.charter(), has_convicted).filter(|_| is_live)
@@ -460,6 +466,8 @@ impl Machine for Approver {
         }
         let is_log_moving = self.chain.is_fresh(now) && !self.clock.has_stopped(now);
         self.neglect.tick(gap_ms, is_log_moving, self.chain.map());
+        let has_work = self.pool.has_work(self.chain.map(), &self.budget, self.clock.estimate(now));
+        self.neglect.note_pace(now.steady_ms, (is_log_moving && has_work).then(|| self.chain.head().height));
         if let Some(report) = outcomes::of_overfill(&mut self.overfill, self.chain.map()) {
             self.chain.report(now, report);
         }

@@ -127,6 +127,8 @@ pub const BUSY_MOVES: u64 = 6_000;
 pub const MAX_REPAIR_WAIT_MS: Millis = 12_000;
 /// The longest that counts as the log's time for one batch.
 pub const MAX_LOGGING_MS: Millis = 2_000;
+/// After a block that took longer, no coordinator is called idle for this long.
+pub const CRAWLED_MS: Millis = 15_000;
 /// Once a repair has waited this long under any coordinator, any legal node will do, in case approvers are wrong.
 pub const ANY_DESTINATION_MS: Millis = 30_000;
 /// A longer gap in the approver's own running counts against the coordinator as only this.

@@ -9,12 +9,12 @@
 
 use countersign_chain::Touched;
 use countersign_rules::{Backlog, Map, full_batch};
-use countersign_types::Millis;
 use countersign_types::order::{Cause, Order};
+use countersign_types::{Height, Millis};
 
 use crate::limits::{
-    ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_LOGGING_MS, MAX_REPAIR_WAIT_MS,
-    PROMPT_MS, RESUME_MS,
+    ANY_DESTINATION_MS, BUSY_MOVES, CRAWLED_MS, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_LOGGING_MS,
+    MAX_REPAIR_WAIT_MS, PROMPT_MS, RESUME_MS,
 };
 
 /// A stretch of one coordinator's term in which some work has been due without a break.
@@ -55,6 +55,9 @@ pub struct Neglect {
     has_been_late: bool,
     repair: Stretch,
     all: Stretch,
+    /// The head on which the log has had work, and since when.
+    working: Option<(Height, Millis)>,
+    crawled_until_ms: Millis,
 }
 
 impl Neglect {
@@ -80,6 +83,20 @@ impl Neglect {
         self.all.lasted_ms += counted_ms;
         self.backlog.age(counted_ms);
         self.backlog.refresh(map);
+    }
+
+    /// `working_on` is the head's height while the log could grow and has something to add.
+    pub fn note_pace(&mut self, now_ms: Millis, working_on: Option<Height>) {
+        self.working.take_if(|(height, _)| Some(*height) != working_on);
+        let since_ms = working_on.map(|height| self.working.get_or_insert((height, now_ms)).1);
+        if since_ms.is_some_and(|since_ms| now_ms > since_ms + MAX_LOGGING_MS) {
+            self.crawled_until_ms = now_ms + CRAWLED_MS;
+        }
+    }
+
+    /// A coordinator then loses its turn all the same, since it may have slowed the log itself. But that shows no neglect.
+    pub fn has_log_crawled(&self, now_ms: Millis) -> bool {
+        now_ms < self.crawled_until_ms
     }
 
     /// Whether approvers may still be choosy about destinations.

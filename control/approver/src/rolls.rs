@@ -56,3 +56,16 @@ fn the_lease_passes_on_only_when_its_holder_releases_it_or_falls_silent() {
     assert_eq!(holder(ROLL_LEASE_MS + 10, 0, claim(2)), Some(2));
     assert_eq!(holder(ROLL_LEASE_MS + 20, 0, RollRequest::Release { id: 2 }), None);
 }
+
+#[test]
+#[should_panic(expected = "it still has the lease")]
+fn known_issue_a_key_that_restarts_nothing_loses_the_lease() {
+    let (mut rolls, claim) = (Rolls::default(), |id| RollRequest::Claim(Roll { id, began_ms: 0 }));
+    let days_ms = 2 * 86_400_000;
+    (0..days_ms).step_by(10_000).for_each(|now_ms| _ = rolls.handle(now_ms, ProcessId(0), claim(1)));
+    assert_eq!(
+        rolls.handle(days_ms, ProcessId(1), claim(2)).unwrap().by,
+        ProcessId(1),
+        "it still has the lease"
+    );
+}

@@ -53,6 +53,8 @@ pub const CONFIRM_WITHIN_MS: Millis = 2_000;
 /// the nodes that are down, and a router only replays blocks for a while.
 pub const MAX_UNCONFIRMED: usize = 3;
 pub const UNCONFIRMED_REST_MS: Millis = 5_000;
+/// A coordinator that only one approver has answered for this long takes that one's word for a lapsed epoch.
+pub const FORSAKEN_MS: Millis = 60_000;
 /// Peers other than approvers that wait to be fetched from.
 pub const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a checkpoint.

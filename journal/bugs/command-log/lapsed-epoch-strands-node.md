@@ -10,7 +10,9 @@
 
 **Tests.** `a_process_that_hears_of_a_lapsed_epoch_from_one_approver_asks_the_nodes`, for a node and an approver, and `tests/bugs/lapsed-epoch-strands-node.py`.
 
-**Cost.** About a second more than for an epoch that has not lapsed. A coordinator has no link to a node, and still needs the new charter file.
-That is confirmed, and stays open (`known_issue_a_coordinator_that_hears_of_a_lapsed_epoch_from_one_approver_takes_it`). Its only witness is one approver, who may be lying, and links to nodes would widen what a coordinator's key can do.
+**Cost.** About a second more than for an epoch that has not lapsed.
+
+**Coordinators** have no link to a node, and such links would widen what their keys can do. So one stayed on the discarded log for good. It now takes one approver's word once no other has answered it for a minute. No one relies on a coordinator's view, and one that hears a single approver can do nothing anyway (`a_coordinator_that_hears_of_a_lapsed_epoch_from_one_approver_takes_it`).
+The cost: a lying approver with an unused, signed epoch can strand a coordinator that is cut off from all three others for that long. Its folder must then be emptied.
 
 **Not built.** Taking any header that the epoch's approvers have certified as the proof. The keys for an epoch that was never used may lie about unguarded, and could then void the log at every running process.

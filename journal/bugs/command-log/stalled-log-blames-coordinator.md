@@ -8,4 +8,8 @@
 
 We first meant to go by when the hints arrive. But an approver that stalls in a sync sends its older answers afterwards, and those would look like proof that the batch was lost.
 
-**Left.** The same run raised `coordinator-idle`, and the standby took over. A log that crawls for over 12 s still does that, since [the limit on neglect](../../decisions/neglect-and-refusals.md) must hold against a coordinator that slows the log itself. The test's stalls of up to 12 s do not raise it.
+**A log that crawls.** The same run raised `coordinator-idle`, and the standby took over. Messages that take up to 1.5 s or more showed that in every case of `a_log_that_crawls_in_a_repair_does_not_blame_the_coordinator`, since approvers still answer each other and the log does not count as halted.
+
+We first stopped the clock of neglect while a valid batch had waited over 2 s. That mended none of the five cases, probably since the coordinator's own round trip is just as slow. It would also have weakened [a limit](../../decisions/neglect-and-refusals.md) that must hold against a coordinator that slows the log itself.
+
+So the turn passes as before, which harms no one. But an approver that has seen a block take over 2 s in the last 15 does not report it. Going only by the wait of the coordinator's own batch failed the first case. The cost is that a coordinator which can slow the log that much loses its turn with no alert of this kind. `audit` still lists the turn.

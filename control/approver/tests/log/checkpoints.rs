@@ -148,3 +148,32 @@ fn an_approver_outlasts_the_loss_of_its_saved_map_its_index_a_checkpoint_and_the
     cluster.run(3_000);
     assert_whole(&mut cluster, approver);
 }
+
+/// An approver starts on an empty disk, and hears no one until some of the others have new keys.
+fn an_empty_approver_catches_up_after(new_keys: usize) -> bool {
+    let mut cluster = aged();
+    let (others, empty) = (cluster.approvers[..3].to_vec(), cluster.approvers[3]);
+    cluster.keys.time_ms = cluster.map().time_ms();
+    start_empty(&mut cluster, empty);
+    cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied()));
+    for &approver in &others[..new_keys] {
+        crate::old_keys::rotate(&mut cluster, approver);
+    }
+    cluster.run(15_000);
+    cluster.cut.clear();
+    // It can open no link to approvers whose keys it does not know, and no other process keeps the log's first blocks.
+    let is_useless = |id: &_| !others[new_keys..].contains(id);
+    cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied().filter(is_useless)));
+    cluster.run(60_000);
+    cluster.chain(empty).charter().number as usize == new_keys
+}
+
+#[test]
+fn an_empty_approver_catches_up_after_one_other_has_had_its_key_replaced() {
+    assert!(an_empty_approver_catches_up_after(1));
+}
+
+#[test]
+fn an_empty_approver_catches_up_after_two_others_have_had_their_keys_replaced() {
+    assert!(an_empty_approver_catches_up_after(2), "it has not learned the new keys");
+}

@@ -1,7 +1,6 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail at that assertion alone.
 
 use countersign_rules::Testimony;
-use countersign_types::ProcessId;
 use countersign_types::block::{Phase, Vote};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
@@ -9,7 +8,7 @@ use countersign_types::wire::control::ControlMessage;
 use crate::checkpoints::{aged, assert_whole, start_empty};
 use crate::harness::Cluster;
 use crate::inventions::{assert_reported, tell_the_others, testify};
-use crate::old_keys::{amend, false_past, rotate, rotated, start_on_the_first_charter};
+use crate::old_keys::{amend, false_past, rotated, start_on_the_first_charter};
 use crate::script::N0;
 
 #[test]
@@ -116,34 +115,4 @@ fn known_issue_false_testimony_that_the_coordinator_is_idle_is_reported() {
     let cluster = Cluster::running(1);
     let idle = Some(cluster.map().term());
     assert_testimony_is_reported(cluster, Testimony { idle, ..Testimony::default() });
-}
-
-/// An approver starts on an empty disk, and hears no one until some of the others have new keys.
-fn an_empty_approver_catches_up_after(new_keys: usize) -> bool {
-    let mut cluster = aged();
-    let (others, empty) = (cluster.approvers[..3].to_vec(), cluster.approvers[3]);
-    cluster.keys.time_ms = cluster.map().time_ms();
-    start_empty(&mut cluster, empty);
-    cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied()));
-    for &approver in &others[..new_keys] {
-        rotate(&mut cluster, approver);
-    }
-    cluster.run(15_000);
-    cluster.cut.clear();
-    // It can open no link to approvers whose keys it does not know, and no other process keeps the log's first blocks.
-    let is_useless = |id: &ProcessId| !others[new_keys..].contains(id);
-    cluster.separate(&[empty], &Vec::from_iter(cluster.processes.keys().copied().filter(is_useless)));
-    cluster.run(60_000);
-    cluster.height(empty) > 0
-}
-
-#[test]
-fn an_empty_approver_catches_up_after_one_other_has_had_its_key_replaced() {
-    assert!(an_empty_approver_catches_up_after(1));
-}
-
-#[test]
-#[should_panic(expected = "it has no block")]
-fn known_issue_an_empty_approver_catches_up_after_two_others_have_had_their_keys_replaced() {
-    assert!(an_empty_approver_catches_up_after(2), "it has no block");
 }

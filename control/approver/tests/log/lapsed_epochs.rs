@@ -136,10 +136,9 @@ fn a_process_that_hears_of_a_lapsed_epoch_from_one_approver_asks_the_nodes() {
     assert_eq!(void.map(|id| cluster.chain(id).charter().number), [1, 1]);
 }
 
-/// It has no link to a node, and one approver may be lying.
+/// It has no link to a node, and no other approver has answered it for minutes.
 #[test]
-#[should_panic(expected = "it has not taken the epoch")]
-fn known_issue_a_coordinator_that_hears_of_a_lapsed_epoch_from_one_approver_takes_it() {
+fn a_coordinator_that_hears_of_a_lapsed_epoch_from_one_approver_takes_it() {
     let mut cluster = Cluster::running(1);
     let (void, witnesses) = ([cluster.coordinators[1]], [ProcessId(4), ProcessId(5)]);
     let epoch = Entry::Epoch(signed(&cluster));

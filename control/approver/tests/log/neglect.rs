@@ -196,3 +196,29 @@ fn approvers_whose_disks_stall_in_a_repair_do_not_blame_the_coordinator() {
         }
     }
 }
+
+/// Approvers answer each other's polls all along, so the log does not count as halted.
+#[test]
+fn a_log_that_crawls_in_a_repair_does_not_blame_the_coordinator() {
+    for (ranges, delay_ms) in [(32, 2_000), (32, 3_000), (12_000, 1_500), (12_000, 2_000), (12_000, 3_000)] {
+        let mut cluster = Cluster::new(6, 6, ranges, 1);
+        let processes = [&cluster.approvers[..], &cluster.coordinators, &cluster.routers[..1]].concat();
+        processes.into_iter().for_each(|id| cluster.start(id));
+        cluster.within(6_000, "a first block", |cluster| cluster.map().height() > 0);
+        cluster.carries_out_orders = false;
+        cluster.lose_node(N0);
+        cluster.within(6_000, "evidence", |cluster| cluster.map().is_silent(N0));
+        cluster.max_delay_ms = delay_ms;
+        cluster.run(40_000);
+        cluster.max_delay_ms = 0;
+        cluster.run(8_000);
+        for name in ["c0", "c1"] {
+            assert_eq!(
+                cluster.alert(Kind::CoordinatorIdle, Some(name)),
+                None,
+                "{ranges} ranges, {delay_ms} ms"
+            );
+        }
+        assert_eq!(cluster.map().orders().len(), cluster.map().degraded().len());
+    }
+}

@@ -50,7 +50,7 @@ pub(super) struct CatchUp {
     leads: VecDeque<Lead>,
     requests: BTreeMap<ProcessId, Request>,
     pace: Pace,
-    /// When each source lately gave a checkpoint that the nodes have not confirmed. It is asked only for blocks.
+    /// When each source lately gave a checkpoint that others have not confirmed. It is asked only for blocks.
     unconfirmed_ms: BTreeMap<ProcessId, Millis>,
     /// What has been found against sources, for the client to take.
     pub denials: Vec<(ProcessId, Denial)>,

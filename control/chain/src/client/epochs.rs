@@ -34,10 +34,13 @@ pub(super) struct Announcements {
 impl Announcements {
     /// Takes any epoch among a peer's charters. An amendment waits for its block, but must be genuine too.
     /// Returns the number of the newest.
+    ///
+    /// A coordinator cannot ask nodes. Nothing rests on its view, so once it `is_forsaken` by all but this approver, it has
+    /// nothing to lose by that one's word.
     pub fn receive(
         &mut self,
         with: &mut Exchange,
-        date_ms: Millis,
+        (date_ms, is_forsaken): (Millis, bool),
         steps: &[Arc<Revision>],
     ) -> Result<u32, SuccessionError> {
         let mut shown = with.store.lineage().clone();
@@ -46,7 +49,7 @@ impl Announcements {
         lapsed.retain(|&epoch| {
             let witnesses = self.witnesses.entry(epoch).or_default();
             witnesses.insert(with.peer.id);
-            !are_enough(witnesses, with.store)
+            !is_forsaken && !are_enough(witnesses, with.store)
         });
         match lapsed.first() {
             Some(&epoch) => self.ask_nodes(with, epoch),

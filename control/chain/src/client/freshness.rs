@@ -13,7 +13,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Millis, Outbox, ProcessId, Role};
 
 use super::store::Store;
-use crate::limits::{EAGER_POLL_MS, FRESH_MS, POLL_MS, SKIP_BLOCKS, STALE_GRACE_MS};
+use crate::limits::{EAGER_POLL_MS, FORSAKEN_MS, FRESH_MS, POLL_MS, SKIP_BLOCKS, STALE_GRACE_MS};
 
 #[derive(Default)]
 struct Voucher {
@@ -38,6 +38,7 @@ pub(super) struct Freshness {
     /// a large map on a busy machine can itself take seconds.
     report_at_ms: Option<Millis>,
     was_fresh: bool,
+    first_poll_ms: Option<Millis>,
 }
 
 impl Freshness {
@@ -78,6 +79,7 @@ impl Freshness {
     pub fn poll(&mut self, now_ms: Millis, nonce: u64, store: &Store, out: &mut Outbox) {
         self.polls.retain(|&(_, sent_ms)| now_ms < sent_ms + FRESH_MS);
         self.polls.push_back((nonce, now_ms));
+        self.first_poll_ms.get_or_insert(now_ms);
         let (head, charter) = (store.head(), store.lineage().newest().number);
         for &approver in &store.approvers {
             // Approvers have their blocks from each other's proposals.
@@ -137,6 +139,14 @@ impl Freshness {
     /// Whether the approver answered a poll that was sent at or after `since_ms`.
     pub fn has_answered(&self, approver: ProcessId, since_ms: Millis) -> bool {
         self.vouchers.get(&approver).is_some_and(|voucher| voucher.answered_ms >= Some(since_ms))
+    }
+
+    /// Whether this is a coordinator that no approver but this one has answered for long.
+    pub fn is_forsaken(&self, approver: ProcessId, now_ms: Millis, store: &Store) -> bool {
+        let since_ms = now_ms.saturating_sub(FORSAKEN_MS);
+        store.role == Role::Coordinator
+            && self.first_poll_ms.is_some_and(|first_ms| first_ms < since_ms)
+            && store.approvers.iter().all(|&other| other == approver || !self.has_answered(other, since_ms))
     }
 
     /// Call it on every tick. The report is repeated while the spell lasts, so its age tells an operator whether

@@ -482,7 +482,11 @@ impl ChainClient {
                 self.forks.compare_header(with, &certified)?
             }
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
-            ChainMessage::Charters(steps) => match self.announcements.receive(with, now.unix_ms, &steps) {
+            ChainMessage::Charters(steps) => match self.announcements.receive(
+                with,
+                (now.unix_ms, self.freshness.is_forsaken(from.id, now.steady_ms, with.store)),
+                &steps,
+            ) {
                 Ok(newest) if newest > with.store.lineage().newest().number => {
                     let detail = format!("showed a charter {newest} that the log does not hold");
                     let report = Report::observed(Kind::UncertifiedChain, from.id, None, detail);

@@ -184,12 +184,21 @@ impl ChainClient {
                 Ok(())
             }
             (Some(false), _) => Err(report.into()),
-            (None, _) => Err(match confirmation.assertion.charters {
-                Some((number, _)) => Denial::unless(Claim::Charter(number), report),
-                None => Excuse::CannotJudge.into(),
-            }),
+            // The others may have keys that it can learn of only from the blocks.
+            (None, Fetched::Map(_)) if self.store.role == Role::Approver && !self.store.stranded => {
+                self.catch_up.replay_meanwhile(now_ms, lead, &self.store);
+                Err(unconfirmed(&confirmation, report))
+            }
+            (None, _) => Err(unconfirmed(&confirmation, report)),
         };
         self.catch_up.finish(now_ms, lead.peer.id);
         handled
+    }
+}
+
+fn unconfirmed(confirmation: &Confirmation, report: Report) -> Denial {
+    match confirmation.assertion.charters {
+        Some((number, _)) => Denial::unless(Claim::Charter(number), report),
+        None => Excuse::CannotJudge.into(),
     }
 }
