@@ -108,8 +108,8 @@ impl Reading {
         let mut problems = Vec::from_iter(self.doubt());
         if self.is_conclusive() {
             problems.extend(outages(&self.overview));
-            let (drained, in_use): (Vec<_>, _) =
-                self.overview.nodes.iter().partition(|node| self.drained.contains(&node.name));
+            let has_left = |node: &&NodeStatus| self.drained.contains(&node.name) && !is_heard(node);
+            let (drained, in_use): (Vec<_>, _) = self.overview.nodes.iter().partition(has_left);
             problems.extend(nodes_down(&in_use, &self.holds));
             problems.extend(nodes_drained(&drained));
             problems.extend(nodes_held(&self.holds));
@@ -233,7 +233,7 @@ fn nodes_down(nodes: &[&NodeStatus], holds: &BTreeMap<String, Millis>) -> Vec<Pr
 }
 
 fn nodes_drained(drained: &[&NodeStatus]) -> Option<Problem> {
-    let names = listed(drained.iter().filter(|node| !is_heard(node)).map(|node| &node.name))?;
+    let names = listed(drained.iter().map(|node| &node.name))?;
     Some(NODES_DRAINED.found(format!("Drained and stopped, but not retired: {names}.")))
 }
 
