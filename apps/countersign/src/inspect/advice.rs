@@ -284,8 +284,8 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             next: "Nothing, if it followed a pause or a partition. Otherwise treat {who}'s key as stolen.",
         },
         Kind::KeyShared => Text {
-            summary: "Two processes use {who}'s key at once.",
-            effect: "Both can do all that the key allows.",
+            summary: "Two processes used {who}'s key at once.",
+            effect: "Both could do all that the key allows.",
             data: (AtRisk, "If one of them is not yours, it has had that key's rights."),
             next: "Check the hosts that the alert names. If both are yours, give each a key of its own. Otherwise \
                    `countersign draft revoke {who}`, and see what it did with `countersign audit --node {who}`.",
