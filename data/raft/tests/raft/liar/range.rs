@@ -634,7 +634,6 @@ impl Range {
             self.copies[at].view.revoked = Some(liar);
             self.drive(at, |raft, env, out| {
                 raft.pardon();
-                raft.waive();
                 raft.forgive(liar, env, out);
                 raft.ask_anew();
             });
