@@ -13,7 +13,7 @@ Each argument below names two runs that the deciding party cannot tell apart. In
 | `draft rebuild` loses the last writes, or tears a transaction | A write reached only the two lost copies, or was never sent. The survivor's disk is the same. [The reverse case](../bugs/rebuilds/rebuild-runs-declined-payment.md) is like it |
 | `draft vouch` for a disk that ignored flushes | The disk lost a write whose only other holder is silent, or never had it. The range waits by itself, and the signature is what ends the wait |
 | `draft vouch` for an altered single source | Its row was altered, or written so. No second copy is left to say |
-| Two disks, or a resumed machine, go back by less than a heartbeat | They saved a write while the third voter was out, or it was never sent. No running party has heard of it. Only a third party to every write could tell, and then no range would serve from two copies alone. Disks that approvers can show old [now stop the range](../bugs/replication/two-lost-disks-serve-laggard.md) |
+| Two disks, or a resumed machine, go back while no approver answers | They saved a write while the third voter was out, or it was never sent. No party that answers has heard of it, and the manual promises service without approvers. With approvers [the range stops](../bugs/replication/two-disks-lose-their-last-second.md) |
 | Replaced nodes serve a router that is cut off with most of the cluster | The approvers and the other nodes are down, or are rebuilding beyond a cut. The manual promises service in the first run |
 | A node's version of a disputed row dies with it | Its disk is lost just after the dispute begins, or just before anyone compares. The version was on that disk alone in both, so copying it sooner only moves the moment |
 | A router's key changes data | Its holder sends what an honest router would send for a client. Clients have no keys that nodes know |
@@ -26,7 +26,6 @@ Each argument below names two runs that the deciding party cannot tell apart. In
 | Case | Idea | Its likely cost |
 |---|---|---|
 | A lying leader uses a replaced key, a void order or a withdrawn settlement | End those at a position in the range's log, and not by a timer | An entry in every range for each amendment |
-| A machine that is resumed from an older snapshot answers until its next heartbeat | Test the disk's age before going on without a voter | A round trip to approvers in each failover |
 | A signed epoch can be enacted for an hour | None but a shorter `--lapses-after` | Less time to sign |
 
 The steady clock now counts a suspension. No test shows that, since none can suspend its machine.

@@ -170,7 +170,8 @@ impl Approver {
             (Role::Node, Message::Health(HealthMessage::AskRivals)) => {
                 out.send(from, self.claims.tell(from.id, &self.depot, now.steady_ms))
             }
-            (Role::Node, Message::Health(HealthMessage::Deposit(parcels))) => {
+            (Role::Node, Message::Health(HealthMessage::Deposit(parcels, mark))) => {
+                mark.into_iter().for_each(|mark| self.watch.note_mark(from.id, *mark));
                 let mut taken = Vec::new();
                 for parcel in parcels.into_iter().take(MESSAGE_DEPOSITS).filter(|it| it.signer == from.id) {
                     let Parcel { peer, id, .. } = parcel.value;

@@ -33,7 +33,7 @@ pub struct Quota(BTreeMap<(ProcessId, Account), Bucket>);
 impl Quota {
     pub fn charge(&mut self, now_ms: Millis, from: ProcessId, message: &Message, map: &Map) -> Handled {
         let (account, cost_us) = match (message, work_us(message, map)) {
-            (Message::Health(HealthMessage::Deposit(parcels)), _) => {
+            (Message::Health(HealthMessage::Deposit(parcels, _)), _) => {
                 let deposits: usize = parcels.iter().map(|it| 1 + it.value.deposits.len()).sum();
                 (Account::Deposits, DEPOSITING_US + deposits as u64 / DEPOSITS_PER_US)
             }

@@ -157,12 +157,14 @@ impl Watch {
             );
             self.marks.change().remove(&from);
         }
-        if let Some(mark) =
-            mark.filter(|mark| self.marks.get(&from).is_none_or(|kept| kept.value < mark.value))
-        {
+        mark.into_iter().for_each(|mark| self.note_mark(from, mark));
+        self.marks.get(&from).cloned()
+    }
+
+    pub fn note_mark(&mut self, from: ProcessId, mark: Signed<DiskMark>) {
+        if self.marks.get(&from).is_none_or(|kept| kept.value < mark.value) {
             self.marks.change().insert(from, mark);
         }
-        self.marks.get(&from).cloned()
     }
 
     pub fn review(&mut self, now: Now, map: &Map) {

@@ -238,7 +238,7 @@ impl Machine for Node {
         let executor = &mut self.executor;
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();
-        depositing::flush(executor);
+        depositing::flush(executor, &self.age);
         executor.run(Duty::Apply, |env| env.budgets.allows(Class::Apply) || env.budgets.allows(Class::Check));
         self.finish_tasks()?;
 
@@ -246,7 +246,7 @@ impl Machine for Node {
         self.server.serve_backlog(executor);
         self.feed.flush(executor);
         upkeep::start_walks(executor);
-        depositing::flush(executor);
+        depositing::flush(executor, &self.age);
         executor.flush_entries();
         executor.services.wal.submit(now.steady_ms);
         executor.trim_logs();

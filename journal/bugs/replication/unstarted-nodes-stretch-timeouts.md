@@ -10,6 +10,6 @@
 
 **Fix.** A node that is pinged only for the approvers' sake counts toward no congestion, and its ping comes last.
 
-**Test.** `nodes_that_were_added_and_never_started_stretch_no_timeout_and_take_no_partners_ping`, which failed before, and that script.
+**Test.** `nodes_that_were_added_and_never_started_stretch_no_timeout_and_take_no_partners_ping`, which failed before, and that script, which then held in 12 runs of 12.
 
 **Cost.** None that we know of.

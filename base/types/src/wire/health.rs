@@ -135,8 +135,8 @@ pub enum HealthMessage {
     Rivals(Box<Rivals>),
     /// From a node that has claims, to an approver that it does not hear.
     AskRivals,
-    /// From a node to approvers.
-    Deposit(Vec<Signed<Parcel>>),
+    /// From a node to approvers, with how far its log has reached. A disk that loses what it has deposited then shows as old.
+    Deposit(Vec<Signed<Parcel>>, Option<Box<Signed<DiskMark>>>),
     /// The approver holds these, and nothing that their peers have left for the node.
     Deposited(Vec<ParcelId>),
     /// Some of what an approver holds for the node, each under a number of its own.

@@ -15,6 +15,7 @@ use super::deposits::{Depositor, Lane, Sent};
 use crate::env::Env;
 use crate::executor::{Executor, Services};
 use crate::limits::*;
+use crate::storage::age::DiskAge;
 use crate::storage::wal::SharedWal;
 
 impl Depositor {
@@ -38,7 +39,7 @@ impl Depositor {
     }
 
     /// Sends each approver a message, if any parcel is due and the node's share of the approvers' time allows.
-    fn send(&mut self, env: &mut Env, services: &mut Services) -> bool {
+    fn send(&mut self, age: &DiskAge, env: &mut Env, services: &mut Services) -> bool {
         let (now, charter, out) = (env.now(), env.chain.charter().clone(), &mut services.outgoing.out);
         let rate = Rate { per_s: 1 + DEPOSITS.per_s / charter.members.len() as u64, ..DEPOSITS };
         if self.messages.available(now, rate) == 0 {
@@ -52,10 +53,14 @@ impl Depositor {
             count += 1 + it.parcel.value.deposits.len();
             count <= MESSAGE_DEPOSITS
         });
+        let mark = (!due.is_empty()).then(|| age.mark(services.wal.synced, env)).flatten().map(Box::new);
         for approver in charter.with_role(Role::Approver).take_while(|_| !due.is_empty()) {
             let lacked = due.iter().filter(|it| !it.holders.contains(&approver));
             let parcels = Vec::from_iter(lacked.map(|it| it.parcel.clone()));
-            out.send_any(approver.into(), (!parcels.is_empty()).then_some(HealthMessage::Deposit(parcels)));
+            out.send_any(
+                approver.into(),
+                (!parcels.is_empty()).then(|| HealthMessage::Deposit(parcels, mark.clone())),
+            );
         }
         due.iter_mut().for_each(|it| it.due_ms = now + env.peers.patience(PROBE_MS));
         !due.is_empty() && self.messages.take(now, rate, 1)
@@ -64,12 +69,12 @@ impl Depositor {
 
 /// For every turn. Sends what is due, and tells the copies whose deposits are held.
 #[inline]
-pub fn flush(executor: &mut Executor) {
-    while !executor.env.local.depositor.lanes.is_empty() && take_turn(executor) {}
+pub fn flush(executor: &mut Executor, age: &DiskAge) {
+    while !executor.env.local.depositor.lanes.is_empty() && take_turn(executor, age) {}
 }
 
 /// Returns whether any copy was told, and so may have more.
-fn take_turn(executor: &mut Executor) -> bool {
+fn take_turn(executor: &mut Executor, age: &DiskAge) -> bool {
     let Executor { env, services, .. } = executor;
     let (mut depositor, mut held) = (std::mem::take(&mut env.local.depositor), Vec::new());
     if std::mem::take(&mut env.peers.alone.claims.has_newcomer) {
@@ -80,7 +85,7 @@ fn take_turn(executor: &mut Executor) -> bool {
     depositor
         .lanes
         .retain(|&peer, lane| !env.chain.charter().has_given_up(peer) && (env.is_out(peer) || is_open(lane)));
-    while depositor.send(env, services) {}
+    while depositor.send(age, env, services) {}
     let needed = env.peers.alone.claims.needed();
     for lane in depositor.lanes.values_mut() {
         held.extend(lane.sent.extract_if(.., |_, it| {

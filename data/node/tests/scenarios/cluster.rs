@@ -22,6 +22,7 @@ use countersign_types::sessions::Sessions;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{
@@ -93,6 +94,8 @@ pub struct Cluster {
     pub deniers: BTreeSet<ProcessId>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
+    /// Otherwise deposits come without their disks' marks, which would show an old disk before the proofs are put to the test.
+    pub deposits_marks: bool,
     pub reported: BTreeSet<Kind>,
     pub details: BTreeSet<(Kind, String)>,
 }
@@ -148,6 +151,7 @@ impl Cluster {
             log_bytes: LOG_BYTES,
             deniers: BTreeSet::new(),
             lost_receipts: None,
+            deposits_marks: false,
             reported: BTreeSet::new(),
             details: BTreeSet::new(),
         };
@@ -388,6 +392,7 @@ impl Cluster {
                 statements.statements.retain(|it| !matches!(*it, Statement::Finished { range, .. } if Some(range) == self.lost_receipts));
                 *signed = self.keys.identity(sent.from.id).sign(statements);
             }
+            Message::Health(HealthMessage::Deposit(_, mark)) if !self.deposits_marks => *mark = None,
             Message::Replica(_) => self.history.push(sent.clone()),
             _ => {}
         }

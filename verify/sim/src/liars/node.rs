@@ -261,7 +261,7 @@ impl World<'_> {
     fn twist_health(&mut self, mut message: HealthMessage) -> HealthMessage {
         match &mut message {
             // It gets its receipts, and leaves nothing that would give it away.
-            HealthMessage::Deposit(parcels) if self.mode == Mode::Partings => {
+            HealthMessage::Deposit(parcels, _) if self.mode == Mode::Partings => {
                 self.tally.add("lie: empty deposit", 1);
                 for parcel in parcels {
                     let empty = Parcel { deposits: Vec::new(), ..parcel.value.clone() };

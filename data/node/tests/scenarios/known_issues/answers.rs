@@ -6,6 +6,7 @@ use countersign_types::disk::{RunPage, Space, Store};
 use countersign_types::{ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes, found};
+use crate::moves::has_entries;
 use crate::rebuilds::rebuild;
 
 fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
@@ -83,12 +84,39 @@ fn known_issue_vouching_for_a_disk_that_ignored_flushes_loses_no_write() {
     vouch_for_a_disk_that_ignored_flushes(false);
 }
 
+fn put_two_disks_back(hear_approvers: bool) {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.deposits_marks = true;
+    let [old @ .., _] = cluster.voters();
+    lose_a_write_from(&mut cluster, &old, hear_approvers);
+    old.into_iter().for_each(|node| cluster.start(node));
+    assert_not_lost(&mut cluster, "a");
+}
+
+#[test]
+fn two_disks_that_lose_their_last_write_are_not_believed() {
+    put_two_disks_back(true);
+}
+
 #[test]
 #[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_two_old_disks_in_one_range_are_not_believed() {
+fn known_issue_nor_are_two_that_took_it_while_no_approver_answered() {
+    put_two_disks_back(false);
+}
+
+/// The third voter is not out. It gets no entries, and only notes them.
+#[test]
+fn nor_are_two_whose_write_the_third_voter_has_noted() {
     let mut cluster = Cluster::new(3, 1);
-    let [old @ .., _] = cluster.voters();
-    lose_a_write_from(&mut cluster, &old, true);
+    let [old @ .., behind] = cluster.voters();
+    let backups = old.map(|node| cluster.disk(node).image());
+    cluster.lose(move |sent| sent.to == behind && has_entries(sent));
+    cluster.write("a");
+    for (node, backup) in old.into_iter().zip(&backups) {
+        cluster.lose_power(node);
+        cluster.disk(node).restore(backup);
+    }
+    cluster.heal();
     old.into_iter().for_each(|node| cluster.start(node));
     assert_not_lost(&mut cluster, "a");
 }
