@@ -64,6 +64,7 @@ pub fn heed(executor: &mut Executor, witness: ProcessId, finding: Finding) {
             let has_recovered =
                 |range: &&RangeId| replicas.state(**range).is_some_and(|it| it.raft.has_recovered());
             env.starts.intact.extend(shared.iter().filter(has_recovered));
+            env.starts.note_accuser(witness, &shared);
             env.starts.disown_all_but(others);
             env.starts.objections.peers.insert(witness);
         }
@@ -137,7 +138,7 @@ pub fn note_losses(Executor { env, replicas, .. }: &mut Executor) {
             env.local.permit.losses.insert(range, Loss { source, since_ms });
             let detail = format!(
                 "most of its disks were emptied, damaged or put back, so {} may lack its last writes; its copy here \
-                 waits for `draft vouch`",
+                 waits for `draft vouch`, or for `draft rebuild` if that node has missed a split, a merge or a move",
                 env.chain.charter().name(source.node)
             );
             env.chain.report(env.clock, copy.report(Kind::RepairHeld, None, detail));

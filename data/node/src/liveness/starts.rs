@@ -66,6 +66,12 @@ pub struct Starts {
     /// The copies that are fenced only as a precaution. Either damage has spared them, or they had recovered in this very
     /// process when a peer objected. That peer's own disk may be the old one, and then it objects to every voter.
     pub intact: BTreeSet<RangeId>,
+    /// The other copies that only peers' objections have fenced, each with the start in which it had recovered.
+    accused: BTreeMap<RangeId, StartNumber>,
+    /// Those peers, until each has dropped its records. It does that on finding that its own disk is old.
+    accusers: BTreeSet<ProcessId>,
+    /// A quorum of approvers know of no other start since this one.
+    vouched_since: Option<StartNumber>,
     /// When each peer that is silent or shut out last sent notes all the same.
     pub noted_at: BTreeMap<ProcessId, Millis>,
     /// Messages that wait for the next record of `saved`, and for the last one to be durable. A request is kept apart
@@ -133,6 +139,7 @@ impl Starts {
     pub fn disown(&mut self) {
         self.saved.register = Register::default();
         self.intact.clear();
+        self.accused.clear();
         self.disown_all_but(Vec::new());
     }
 
@@ -147,6 +154,7 @@ impl Starts {
     pub fn fence(&mut self, range: RangeId) {
         self.saved.recovered_in.insert(range, 0);
         self.intact.remove(&range);
+        self.accused.remove(&range);
         self.saved.history.forget_blank();
         self.is_changed = true;
     }
@@ -156,7 +164,27 @@ impl Starts {
     }
 
     pub fn has_lost(&self, range: RangeId) -> bool {
-        self.is_fenced(range) && !self.intact.contains(&range)
+        let is_cleared =
+            |&since| self.accusers.is_empty() && self.vouched_since.is_some_and(|it| it <= since);
+        self.is_fenced(range)
+            && !self.intact.contains(&range)
+            && !self.accused.get(&range).is_some_and(is_cleared)
+    }
+
+    /// The peer's objection is about to fence these copies.
+    pub fn note_accuser(&mut self, peer: ProcessId, ranges: &[RangeId]) {
+        let since = Vec::from_iter(ranges.iter().map(|&range| (range, self.recovered_in(range))));
+        self.accused.extend(since.into_iter().filter(|&(_, since)| since > 0));
+        self.accusers.insert(peer);
+    }
+
+    fn review_accusers(&mut self, from: ProcessId, held: Witnessed, charter: &Charter) {
+        self.accusers.retain(|&peer| peer != from || held.id().is_some());
+        let records = charter.with_role(Role::Approver).filter_map(|id| Some(self.heard.get(&id)?.0));
+        let own = records.filter(|held| self.saved.history.rank(held.latest).is_some());
+        let mut since = Vec::from_iter(own.map(|held| held.since));
+        since.sort_unstable();
+        self.vouched_since = since.get(QUORUM - 1).copied();
     }
 
     pub fn is_recorded_by(&self, witness: ProcessId) -> bool {
@@ -361,6 +389,7 @@ impl Starts {
                 ranks.sort_unstable();
                 self.announced = self.announced.max(ranks.into_iter().nth_back(QUORUM - 1));
                 self.let_back.retain(|_, &mut rank| Some(rank) > self.announced);
+                self.review_accusers(from, held, charter);
                 self.note_mutual(from);
                 self.ask(from);
                 return finding;

@@ -6,6 +6,7 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
+use crate::rebuilds::rebuild;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Loss {
@@ -156,4 +157,70 @@ fn disks_that_fail_in_turn_need_no_vouch() {
         cluster.run(2_000);
     }
     cluster.assert_holds("k");
+}
+
+/// The old disk remembers a start of its peer's former disk, and objects before approvers have shown its own age.
+#[test]
+fn one_old_disk_does_not_make_a_sound_one_count_as_lost() {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters @ [replaced, _, old], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.write("a");
+    cluster.stop(old);
+    let backup = cluster.disk(old).image();
+    cluster.start(old);
+    cluster.run(2_000);
+    cluster.lose_power(replaced);
+    cluster.disk(replaced).wipe();
+    cluster.start(replaced);
+    cluster.settle();
+    cluster.write("k");
+    cluster.run(3_000);
+    voters.into_iter().for_each(|node| cluster.stop(node));
+    cluster.lose_power(old);
+    cluster.disk(old).restore(&backup);
+    cluster.lose(move |sent| approvers.iter().any(|&id| sent.touches(id)));
+    voters.into_iter().for_each(|node| cluster.start(node));
+    cluster.run(2_000);
+    cluster.heal();
+    cluster.settle();
+    cluster.assert_holds("k");
+    cluster.run(1_500);
+    assert_eq!(cluster.tickets(), [], "a heartbeat still offers a vouch");
+}
+
+/// The map has a split that no copy has any more.
+fn lose_a_split() -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(5, 1);
+    let voters @ [lost @ .., behind] = cluster.voters();
+    cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
+    ["k", "z"].into_iter().for_each(|key| cluster.write(key));
+    cluster.run(1_500);
+    cluster.stop(behind);
+    let child = cluster.split("m");
+    cluster.run_until("the map had it", |it| it.map().version(child).is_some());
+    for node in lost {
+        cluster.lose_power(node);
+        cluster.disk(node).wipe();
+    }
+    voters.into_iter().for_each(|node| cluster.start(node));
+    cluster.run(10_000);
+    let tickets = cluster.tickets();
+    cluster.amend(|charter| charter.vouched_starts = tickets.into_iter().collect());
+    (cluster, voters)
+}
+
+#[test]
+#[should_panic(expected = "z cannot be written")]
+fn known_issue_a_vouch_brings_back_a_range_whose_last_copy_has_missed_a_split() {
+    lose_a_split().0.write("z");
+}
+
+#[test]
+fn a_rebuild_does() {
+    let (mut cluster, [lost @ .., survivor]) = lose_a_split();
+    lost.into_iter().for_each(|node| cluster.crash(node));
+    cluster.amend(|charter| charter.limits.dead_after_ms = DEAD_AFTER_MS);
+    rebuild(&mut cluster, &lost, survivor);
+    cluster.settle();
+    ["k", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
 }
