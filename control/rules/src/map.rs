@@ -253,6 +253,21 @@ impl Map {
             .map(|&id| self.order(id).expect("the index lists ranges with an order"))
     }
 
+    /// The voters, without a pair that is leaving. Those may have lost their votes, or have gone, before the map says so.
+    pub fn lasting_voters(&self, id: RangeId) -> Voters {
+        match self.order(id).map(|order| &order.task) {
+            Some(task @ Task::Resize { grows: false, .. }) => task.outcome(&self.voters(id)),
+            _ => self.voters(id),
+        }
+    }
+
+    /// Whether the nodes that `counts` names are most of the voters, and most of the [lasting](Self::lasting_voters) ones.
+    pub fn is_majority(&self, id: RangeId, counts: impl Fn(ProcessId) -> bool) -> bool {
+        let is_most =
+            |voters: Voters| 2 * voters.iter().filter(|seat| counts(seat.node)).count() > voters.len();
+        is_most(self.voters(id)) && is_most(self.lasting_voters(id))
+    }
+
     /// The copies that the range's open order adds. They may vote before the map says so.
     pub fn arriving(&self, id: RangeId) -> &[Seat] {
         self.order(id).map_or(&[], |order| order.task.arriving())
@@ -433,9 +448,7 @@ impl Map {
         let is_half_lost =
             |nodes: Nodes| 2 * nodes.iter().filter(|&&node| is_lost(node)).count() >= nodes.len();
         self.ranges.get(id).is_some_and(|range| {
-            is_half_lost(range.nodes().collect())
-                || is_half_lost(range.holders().collect())
-                || (range.moving().1.len() > 1 && is_half_lost(range.planned().collect()))
+            !self.is_majority(id, |node| !is_lost(node)) || is_half_lost(range.holders().collect())
         })
     }
 
@@ -504,14 +517,11 @@ impl Map {
         if range.healthy(&self.layout).count() < range.majority() {
             return Some(Err(Obstacle::NoMajority));
         }
-        let due =
-            range.order().is_none().then(|| Placement::new(self.shares(), range).due(self.time_ms()))??;
-        Some(due.and_then(|mut due| {
-            let Some(from) = due.remove.filter(|_| !due.destinations.is_empty()) else { return Ok(due) };
-            due.destinations.retain(|to| !self.leaves_lost_site(from, *to));
-            due.stand_ins.retain(|to| !self.leaves_lost_site(from, *to));
-            if due.destinations.is_empty() { Err(Obstacle::NoDestination(due.cause)) } else { Ok(due) }
-        }))
+        let is_barred = |from, to| self.leaves_lost_site(from, to);
+        range
+            .order()
+            .is_none()
+            .then(|| Placement::new(self.shares(), range).due(self.time_ms(), is_barred))?
     }
 
     /// R9: whether the move takes a copy out of a site whose nodes wait for operators' leave to die.
@@ -544,7 +554,8 @@ impl Map {
         let Some(mut range) = self.ranges.get(id).filter(is_whole).cloned() else { return Nodes::new() };
         range.activity_mut().tie = Tie::None;
         range.skip(node, (None, Millis::MAX), usize::MAX);
-        let due = Placement::new(self.shares(), &range).due(self.time_ms()).and_then(Result::ok);
+        let due =
+            Placement::new(self.shares(), &range).due(self.time_ms(), |_, _| false).and_then(Result::ok);
         due.filter(|_| range.order().is_none()).map_or_else(Nodes::new, |due| due.destinations)
     }
 

@@ -271,7 +271,7 @@ impl<'a> Placement<'a> {
         !layout.has_sites() || layout.has_room_in_site(node, &Nodes::from_iter(self.range.nodes()), remove)
     }
 
-    /// R5: a range with too many copies gives up a failed one, or one in a site that has the most. A site's last copy is
+    /// R5: a range with too many copies gives up a failed one, or one in a site, and then a rack, that has the most. A site's last copy is
     /// repaired instead.
     fn can_spare(&self, node: ProcessId) -> bool {
         let layout = self.shares.layout;
@@ -279,7 +279,10 @@ impl<'a> Placement<'a> {
             let voters = Nodes::from_iter(self.range.nodes());
             return layout.rules < RulesVersion::V6 || !layout.is_needed_in_site(node, &voters);
         }
-        let count = |node| layout.in_site_of(node, &self.healthy);
+        let count = |node| match company(layout, node, &self.healthy) {
+            (in_site, _) if layout.rules < RulesVersion::V6 => (in_site, 0),
+            both => both,
+        };
         self.healthy.iter().all(|&other| count(other) <= count(node))
     }
 
@@ -318,7 +321,12 @@ impl<'a> Placement<'a> {
     }
 
     /// The most urgent move of a range that has a majority and no open order, if it needs any.
-    pub fn due(&self, time_ms: Millis) -> Option<Result<Due, Obstacle>> {
+    /// It makes none that `is_barred`, given its two ends.
+    pub fn due(
+        &self,
+        time_ms: Millis,
+        is_barred: impl Fn(ProcessId, ProcessId) -> bool,
+    ) -> Option<Result<Due, Obstacle>> {
         let (version, needs) = (self.range.version, self.needs());
         let feasible = needs.iter().find_map(|&(cause, remove)| {
             if cause == Cause::Resize && remove.is_some() {
@@ -332,17 +340,16 @@ impl<'a> Placement<'a> {
             }
             let choices =
                 self.destinations(remove, cause, |_, _| Ok(())).ok().filter(|nodes| !nodes.is_empty())?;
-            let [stand_ins, mut destinations]: [Nodes; 2] =
+            let is_open = |&to: &ProcessId| {
+                remove.is_none_or(|from| !is_barred(from, to))
+                    && self.second_copy(Some(to), remove, time_ms).is_ok()
+            };
+            let [stand_ins, destinations]: [Nodes; 2] =
                 [self.stand_ins(&choices, remove, cause, time_ms), choices].map(|choices| {
-                    choices
-                        .iter()
-                        .copied()
-                        .filter(|&to| !self.shares.leans(remove, to, cause, &choices))
-                        .collect()
+                    let open = choices.iter().copied().filter(is_open);
+                    open.filter(|&to| !self.shares.leans(remove, to, cause, &choices)).collect()
                 });
-            destinations.retain(|to| self.second_copy(Some(*to), remove, time_ms).is_ok());
-            let waits_for_second = cause == Cause::Resize && destinations.is_empty();
-            (!waits_for_second).then_some(Due { version, cause, remove, destinations, stand_ins })
+            (!destinations.is_empty()).then_some(Due { version, cause, remove, destinations, stand_ins })
         });
         needs.first().map(|&(cause, _)| feasible.ok_or(Obstacle::NoDestination(cause)))
     }

@@ -60,7 +60,8 @@ impl Router {
         let (at, age_ms) = (pending.command.key(), now.steady_ms - pending.submitted_ms);
         let sure_for_ms = if pending.in_doubt() { Millis::MAX } else { age_ms + CLOCK_STEP_MS + 1 };
         let (map, identity, charter) = (self.chain.map(), self.chain.identity(), self.chain.charter());
-        let voters = map.voters(map.route(Route::At(at)));
+        let range = map.route(Route::At(at));
+        let (voters, lasting) = (map.voters(range), map.lasting_voters(range).len());
         let has_disclaimed = |&node: &ProcessId| {
             let is_given = |key: Key, span_ms| {
                 tags.contains(&(node, key.disclaimer((self.session, number), through, at, span_ms)))
@@ -71,7 +72,7 @@ impl Router {
                 .is_some_and(|key| spans.any(|span_ms| is_given(key, span_ms)))
         };
         let followers = voters.iter().map(|seat| seat.node).filter(|&node| node != leader);
-        followers.filter(has_disclaimed).count() >= least_followers(voters.len())
+        followers.filter(has_disclaimed).count() >= least_followers(lasting)
     }
 
     /// For a write that will never run under its present number.

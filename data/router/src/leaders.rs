@@ -38,10 +38,10 @@ struct Known {
 impl Known {
     #[cold]
     fn fill(&mut self, map: &Map, range: RangeId) {
-        (self.candidates, self.voters) = (candidates(map, range), map.voters(range).len() as u8);
+        (self.candidates, self.voters) = (candidates(map, range), map.lasting_voters(range).len() as u8);
         // While a copy moves, the map cannot say who makes a quorum.
         let in_doubt = |order: &Order| if matches!(order.task, Task::Resize { .. }) { 2 } else { 1 };
-        self.needed = self.voters / 2 + map.order(range).map_or(0, in_doubt);
+        self.needed = map.voters(range).len() as u8 / 2 + map.order(range).map_or(0, in_doubt);
     }
 }
 

@@ -312,9 +312,8 @@ fn lost_majorities(was: &Charter, map: &Map, drained: &[ProcessId]) -> Option<Sl
             && (taken.contains(&node) || map.is_dead(node) || !has_key(map.charter(), node))
     };
     let stops = |range: &RangeId| {
-        let voters = map.voters(*range);
-        voters.iter().any(|seat| taken.contains(&seat.node))
-            && 2 * voters.iter().filter(|seat| is_lost(seat.node)).count() >= voters.len()
+        map.voters(*range).iter().any(|seat| taken.contains(&seat.node))
+            && !map.is_majority(*range, |node| !is_lost(node))
     };
     let count = map.ranges().filter(stops).count();
     (count > 0).then(|| Slip::new("majority", format!("{count} ranges could not serve without those nodes")))

@@ -257,10 +257,7 @@ fn outage(panel: &mut Panel, [drafted_on, map]: [&Map; 2], next: &Charter) -> Re
         let (listened, overview) = (started.elapsed(), Overview::ask(panel)?);
         let copies = heard_copies(map, &overview, listened, &stopping);
         let stops = |&range: &_| {
-            let voters = map.voters(range);
-            let most = |counts: &dyn Fn(ProcessId) -> bool| {
-                2 * voters.iter().filter(|seat| counts(seat.node)).count() > voters.len()
-            };
+            let most = |counts: &dyn Fn(ProcessId) -> bool| map.is_majority(range, counts);
             let stays = |node| !stopping.contains(&node);
             // Void keys, and deaths before the draft, have made the slip `majority` already.
             most(&|node| stays(node) && has_key(next, node) && !drafted_on.is_dead(node))

@@ -197,10 +197,7 @@ fn stranded_routers(map: &Map, overview: &Overview, stopping: &[ProcessId]) -> V
 /// Whether it reaches most voters of each.
 fn reaches_every_range(map: &Map, overview: &Overview, router: &str) -> bool {
     let cut_off = missed_nodes(map, overview, router);
-    let is_reached = |range| {
-        let voters = map.voters(range);
-        2 * voters.iter().filter(|seat| !cut_off.contains(&seat.node)).count() > voters.len()
-    };
+    let is_reached = |range| map.is_majority(range, |node| !cut_off.contains(&node));
     cut_off.is_empty() || map.ranges().all(is_reached)
 }
 

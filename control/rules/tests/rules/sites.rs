@@ -283,3 +283,20 @@ fn a_range_that_shrinks_repairs_a_sites_only_copy_first() {
         }
     }
 }
+
+#[test]
+fn no_legal_way_from_five_copies_to_three_gives_up_a_racks_only_copy() {
+    let mut log = sited(9, 3, 0, 36);
+    log.amend(|charter| charter.limits.copies = 5);
+    settle(&mut log);
+    log.amend(|charter| charter.limits.copies = 3);
+    for range in log.map.ranges() {
+        let shrinks = all_legal_moves(&log, range).into_iter().filter(|it| it.add.is_empty());
+        let outcomes = Vec::from_iter(shrinks.map(|it| log.map.check_move(&it).unwrap().order.task));
+        assert!(!outcomes.is_empty());
+        for left in outcomes.iter().map(|task| task.outcome(&log.map.voters(range))) {
+            let racks = left.iter().map(|seat| &log.map.charter().member(seat.node).unwrap().rack);
+            assert_eq!((left.len(), std::collections::BTreeSet::from_iter(racks).len()), (3, 3));
+        }
+    }
+}

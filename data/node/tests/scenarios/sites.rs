@@ -117,3 +117,20 @@ fn a_voter_that_dies_during_a_move_in_another_site_leaves_no_site_with_two_copie
         cluster.assert_holds("a");
     }
 }
+
+#[test]
+fn a_range_that_has_shrunk_outlasts_a_voter_before_the_map_shows_that() {
+    let (mut cluster, _) = three_sites(9, 9, 1);
+    cluster.write("a");
+    cluster.amend(|charter| charter.limits.copies = 5);
+    cluster.run_until("it had five voters", |it| it.map().voters(FIRST).len() == 5);
+    cluster.lost_receipts = Some(FIRST);
+    cluster.amend(|charter| (charter.limits.copies, charter.limits.dead_after_ms) = (3, 600_000));
+    cluster.run(3_000);
+    let staying = cluster.map().order(FIRST).unwrap().task.outcome(&cluster.map().voters(FIRST));
+    assert_eq!(cluster.copy(staying[0].node, FIRST).unwrap().shape.voters, staying);
+    cluster.lose_power(staying[0].node);
+    cluster.run(3_000);
+    cluster.write("b");
+    cluster.assert_holds("a");
+}
