@@ -181,6 +181,11 @@ impl Approver {
                 }
                 out.send(from, HealthMessage::Deposited(taken));
             }
+            (Role::Node, Message::Health(HealthMessage::AskUncollected)) => {
+                let peers =
+                    chain.charter().with_role(Role::Node).filter(|&peer| self.depot.holds(from.id, peer));
+                out.send(from, HealthMessage::Uncollected(peers.collect()))
+            }
             (Role::Node, Message::Health(HealthMessage::Collected(numbers))) => {
                 self.depot.hand_over(from.id, &numbers);
                 self.claims.untold.insert(from.id);

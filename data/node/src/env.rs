@@ -343,6 +343,10 @@ impl Environment for Env {
         }
     }
 
+    fn has_lost_disk(&self) -> bool {
+        self.starts.uncollected.is_some()
+    }
+
     fn is_written_off(&self, range: RangeId) -> bool {
         self.local.permit.last_source(range).is_some()
     }

@@ -26,6 +26,9 @@ pub fn handle_notes(
     batch: &Packed<Note>,
     room: &mut usize,
 ) -> Packed<Note> {
+    if executor.env.starts.uncollected.as_ref().is_some_and(|it| it.bars(from)) {
+        return Packed::default();
+    }
     executor.take_work();
     // The usual notes are read where they lie. A batch seldom has any other.
     let mut rest = batch.bytes();

@@ -139,6 +139,8 @@ pub(crate) struct Account {
 pub(crate) struct Accounts {
     pub others: SmallVec<[Account; 2]>,
     pub passed: Link,
+    /// Its last promise as one of three voters. Its leader had synced that entry too, so an honest range never drops it.
+    pub last_promise: Link,
     /// How far it has asked for notes in this term.
     pub asked: Index,
     /// How far its own disk has the log.

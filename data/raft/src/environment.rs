@@ -48,6 +48,11 @@ pub trait Environment {
         false
     }
 
+    /// Whether this start has found the node's disk to be old or emptied.
+    fn has_lost_disk(&self) -> bool {
+        false
+    }
+
     /// Whether a leader sends [`RaftMessage::Early`]. That saves a write one sync's time, for a message more to each follower.
     fn sends_early(&self) -> bool {
         false

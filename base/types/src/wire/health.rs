@@ -143,6 +143,10 @@ pub enum HealthMessage {
     Parcels(Vec<(u64, Signed<Parcel>)>),
     /// The node's disk has what it needs of those.
     Collected(Vec<u64>),
+    /// From a node that has lost its disk.
+    AskUncollected,
+    /// The peers for which the approver holds parcels of that node's.
+    Uncollected(BTreeSet<ProcessId>),
     /// From a router to an approver that has been quiet, for a [`HealthMessage::KeyCount`].
     AskKeyCount,
     /// From a router to nodes, as often as heartbeats: the approvers that do not answer it, if there are any.

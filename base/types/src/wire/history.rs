@@ -43,6 +43,9 @@ pub struct Answer {
     pub claim: Claim,
     /// As much of the asker's claim as the sender is now bound by.
     pub noted: Link,
+    /// For an asker that has yet to meet the sender: the last entry that it may have passed on the sender's promise, if
+    /// that entry was then on a quorum's disks.
+    pub promised: Option<Link>,
     /// How far the question claimed. Whatever is noted beyond that is left from an earlier one, and may yet be lowered.
     pub claimed: Index,
     /// The asker has passed nothing later than this on the sender's word.

@@ -182,6 +182,8 @@ kinds! {
     Health::Deposited:    APPROVER    => NODE,        SMALL;
     Health::Parcels:      APPROVER    => NODE,        MEDIUM;
     Health::Collected:    NODE        => APPROVER,    SMALL;
+    Health::AskUncollected: NODE      => APPROVER,    SMALL;
+    Health::Uncollected:  APPROVER    => NODE,        SMALL;
     Health::AskKeyCount:  &[Router]   => APPROVER,    SMALL;
     Health::Unanswering:  &[Router]   => NODE,        SMALL;
 }

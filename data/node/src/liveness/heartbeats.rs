@@ -177,6 +177,13 @@ impl Heartbeats {
                 );
                 Some(Heard::default())
             }
+            (Role::Approver, HealthMessage::Uncollected(peers)) => {
+                let needed = env.peers.alone.claims.needed();
+                if let Some(uncollected) = &mut env.starts.uncollected {
+                    uncollected.note(from.id, peers, needed, now)
+                }
+                Some(Heard::default())
+            }
             (Role::Router, HealthMessage::Unanswering(mut approvers)) => {
                 approvers.retain(|&id| env.role(id) == Some(Role::Approver));
                 env.peers.alone.claims.note_unanswering(from.id, approvers, now);
@@ -330,6 +337,10 @@ impl Heartbeats {
         let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
         self.cost.note_tick(env.now(), env.peers.network_ms(), unreached_ms);
         self.tick_alone(env, out);
+        if let Some(uncollected) = &mut env.starts.uncollected {
+            let approvers = env.chain.charter().with_role(Role::Approver);
+            uncollected.tick(approvers, env.peers.alone.claims.needed(), env.clock.steady_ms, out);
+        }
         env.peers.tick(env.clock.steady_ms).into_iter().for_each(|node| ping(node, env, out));
     }
 

@@ -9,4 +9,5 @@ pub mod peers;
 mod relapses;
 pub mod starts;
 pub mod touch;
+pub mod uncollected;
 pub mod unrecorded;

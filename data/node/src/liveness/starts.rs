@@ -14,6 +14,7 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Millis, Outbox, ProcessId, RangeId, Role};
 use serde::{Deserialize, Serialize};
 
+use super::uncollected::Uncollected;
 use crate::limits::ENOUGH_APPROVERS;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,6 +64,8 @@ pub struct Starts {
     unheeded: Option<ProcessId>,
     /// The ids that two approvers last named.
     heeded: Vec<StartId>,
+    /// If this start has found its disk to be old or emptied.
+    pub uncollected: Option<Uncollected>,
     /// The copies that are fenced only as a precaution. Either damage has spared them, or they had recovered in this very
     /// process when a peer objected. That peer's own disk may be the old one, and then it objects to every voter.
     pub intact: BTreeSet<RangeId>,
@@ -145,6 +148,7 @@ impl Starts {
 
     /// The disk may have forgotten whole copies.
     pub fn disown_all_but(&mut self, kept: Vec<RangeId>) {
+        self.uncollected.get_or_insert_default();
         self.saved.recovered_in = kept.into_iter().map(|range| (range, self.recovered_in(range))).collect();
         (self.saved.others_recovered_in, self.is_changed) = (0, true);
         self.saved.history.forget_blank();

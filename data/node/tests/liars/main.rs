@@ -100,6 +100,7 @@ fn agree(message: &Message, promises: bool, takes_notes: bool) -> Option<Replica
                         claimed: noted.at.index,
                         owed,
                         waived: None,
+                        promised: None,
                         witness: passed,
                         overruled: None,
                     }

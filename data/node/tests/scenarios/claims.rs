@@ -28,7 +28,12 @@ fn assert_serves_within(cluster: &mut Cluster, most_ms: Millis) {
 
 pub fn is_claim(sent: &Sent) -> bool {
     use HealthMessage::*;
-    matches!(sent.message, Message::Health(Claims(_) | AskRivals | Rivals(_) | Deposit(..) | Deposited(_)))
+    matches!(
+        sent.message,
+        Message::Health(
+            Claims(_) | AskRivals | Rivals(_) | Deposit(..) | Deposited(_) | AskUncollected | Uncollected(_)
+        )
+    )
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! A liar loses no write though its two honest peers fail in turn, and an honest range serves all the same.
 
 use countersign_types::command::{Op, Reply, Value};
-use countersign_types::{ProcessId, Role};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, Sent, bytes};
 use crate::moves::has_entries;
@@ -187,5 +188,23 @@ fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_noted_before_it_rest
             cluster.heal();
             cluster.restart(third);
         });
+    }
+}
+
+/// The two meet before the third copy has heard from any approver.
+#[test]
+fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_has_yet_to_hear_of() {
+    for (mut cluster, cast @ [.., third]) in each_cast() {
+        cluster.lose(move |sent| sent.touches(third));
+        cluster.write("c");
+        let is_parcel = |sent: &Sent| matches!(sent.message, Message::Health(HealthMessage::Parcels(_)));
+        deny_a_write(&mut cluster, cast[0], |cluster| {
+            cluster.lose_power(cast[1]);
+            cluster.disk(cast[1]).wipe();
+            cluster.lose(is_parcel);
+            cluster.start(cast[1]);
+        });
+        cluster.heal();
+        assert_is_not_gone(&mut cluster, "a");
     }
 }

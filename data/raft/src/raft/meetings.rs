@@ -295,10 +295,14 @@ impl<C: Change> Raft<C> {
         let asked = ask.claim.asked.filter(|it| term == self.state.term && it.at.index >= base);
         let claimed = asked.unwrap_or(ask.claim.passed).at.index;
         let claim = accounts.claim_to(account, self.state.commit.index, log);
+        let is_binding =
+            |it: &Link| (passed + 1..=account.promised).contains(&it.at.index) && log.holds_link(it);
+        let promised = Some(accounts.last_promise).filter(|it| ask.claim.has_forgotten && is_binding(it));
         let answer = RaftMessage::Answer(Box::new(Answer {
             nonce: ask.nonce,
             claim,
             noted,
+            promised,
             claimed,
             owed,
             overruled,
@@ -321,7 +325,8 @@ impl<C: Change> Raft<C> {
         env: &dyn Environment,
     ) {
         let State { accounts, log, term: own_term, .. } = &mut self.state;
-        let is_lost = accounts.pardoned_in.is_none() && !log.includes(&answer.noted);
+        let may_recall = accounts.pardoned_in.is_none();
+        let is_lost = may_recall && !log.includes(&answer.noted);
         let (passed, claimed) = (accounts.passed, accounts.passed.at.index.max(accounts.asked));
         let Some(account) = accounts.of(from) else { return };
         let mut is_current = false;
@@ -333,13 +338,18 @@ impl<C: Change> Raft<C> {
             (is_current, account.is_gone, account.is_forgiven) = (question.is_latest, false, false);
             account.take_witness(answer.witness, log);
             // The same as for a claim that its log contradicts. Only a hash can show that of a longer log.
-            if answer.witness.at.index > 0 && log.contradicts(&answer.witness) {
+            let own = log.link_at(answer.witness.at.index).filter(|own| own.at.index > 0);
+            if own.is_some_and(|own| own != answer.witness) {
                 account.doubt = 0;
             }
             if !std::mem::replace(&mut account.is_met, true) {
                 account.entrust(answer.noted, log);
                 account.noted_before = if is_lost { answer.noted.at.index } else { 0 };
-                account.recalled = is_lost.then(|| Box::new(answer.noted));
+                // A disk that is kept still has whatever this copy passed on a promise.
+                let promised =
+                    answer.promised.filter(|it| may_recall && env.has_lost_disk() && !log.includes(it));
+                let lost = is_lost.then_some(answer.noted).into_iter().chain(promised);
+                account.recalled = lost.max_by_key(|link| link.at).map(Box::new);
             }
         }
         account.recalled.take_if(|link| answer.waived == Some(**link));
@@ -381,7 +391,9 @@ impl<C: Change> Raft<C> {
         let claim = &Claim { asked: claim.asked.filter(|_| is_timely), ..claim.clone() };
         let Some(account) = accounts.of(from) else { return Link::default() };
         let noted = account.take_claim(claim, if is_timely { term } else { 0 }, is_current && is_timely, log);
-        if log.term_at(account.promised).is_none_or(|promised_in| promised_in < term) {
+        // One that has yet to meet this copy may have lost its disk, and so not know what it has passed.
+        if !claim.has_forgotten && log.term_at(account.promised).is_none_or(|promised_in| promised_in < term)
+        {
             account.promised = account.promised.min(claim.doubt.map_or(0, |doubt| log.last_within(doubt)));
         }
         // Whatever this copy passed before it restarted, the other has passed too, or the two have parted anyway.

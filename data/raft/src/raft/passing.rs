@@ -326,6 +326,9 @@ impl<C: Change> Raft<C> {
     /// would take the promise back.
     #[inline]
     pub(super) fn promise_followers(&mut self, link: Link, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.has_three_voters() && self.state.accounts.is_voter {
+            self.state.accounts.last_promise = link;
+        }
         let State { accounts, .. } = &self.state;
         for account in accounts.voters().filter(|account| accounts.leader != Some(account.seat)) {
             if env.hears(account.seat.node) || !env.is_out(account.seat.node) {

@@ -158,6 +158,7 @@ impl Range {
                     claimed: noted.at.index,
                     owed,
                     waived: None,
+                    promised: None,
                     witness,
                     overruled: ask.would_drop.filter(|_| self.random.random()),
                 }))

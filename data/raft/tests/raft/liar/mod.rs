@@ -12,7 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, EARLY_SEEDS, Event, LOST_SEEDS, STUCK, TOGETHER_SEEDS};
+use range::{Cast, EARLY_SEEDS, EMPTIED_SEEDS, Event, LOST_SEEDS, STUCK, TOGETHER_SEEDS};
 
 /// Three voters stay stopped in these, after both honest copies have restarted.
 const STUCK_SEEDS: [u64; 2] = [4_294_971_492, 4_294_972_717];
@@ -102,6 +102,11 @@ fn five_voters_keep_one_history_however_many_fail_beside_the_liar() {
 fn a_move_keeps_one_history_however_many_fail_beside_the_liar() {
     let stuck = run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 3_000);
     println!("{stuck:?}");
+}
+
+#[test]
+fn three_voters_back_no_other_history_after_one_has_lost_its_disk_beside_a_liar() {
+    run(Cast::Three, EMPTIED_SEEDS..EMPTIED_SEEDS + 10_000);
 }
 
 #[test]

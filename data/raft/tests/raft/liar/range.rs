@@ -64,6 +64,7 @@ pub struct View {
     sends_early: bool,
     /// Approvers have lost each node that is out.
     are_lost: bool,
+    is_emptied: bool,
     notebook: BTreeMap<(ProcessId, Bond), Deposit>,
     /// The nodes without which it may answer reads.
     granted: Vec<ProcessId>,
@@ -114,7 +115,11 @@ impl Environment for View {
     }
 
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
-        Trust::Proved
+        if self.is_emptied { Trust::Never } else { Trust::Proved }
+    }
+
+    fn has_lost_disk(&self) -> bool {
+        self.is_emptied
     }
 
     fn recorded_voters(&self, _: RangeId) -> Option<(Version, Voters)> {
@@ -163,6 +168,7 @@ pub struct Range {
     writes: u32,
     violation: Option<String>,
     fail_together: bool,
+    empties: bool,
     is_traced: bool,
 }
 
@@ -201,8 +207,9 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 
 /// Returns how many entries were answered before the liar was revoked.
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
-    let (are_lost, seed) = (seed >= LOST_SEEDS, seed % LOST_SEEDS);
+    let (empties, are_lost, seed) = (seed >= EMPTIED_SEEDS, seed >= LOST_SEEDS, seed % LOST_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
+    range.empties = empties;
     range.copies.iter_mut().for_each(|copy| copy.view.sends_early = seed >= EARLY_SEEDS);
     range.copies.iter_mut().for_each(|copy| copy.view.are_lost = are_lost || seed >= TOGETHER_SEEDS);
     range.fail_together = seed >= TOGETHER_SEEDS;
@@ -213,7 +220,8 @@ pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> R
         range.violation.take().map_or(Ok(()), Err)?;
     }
     let answered = range.answered.at.index;
-    range.revoke_the_liar().map(|()| answered)
+    // A write may be gone with the disk, and the range must then stay stopped.
+    if empties { Ok(answered) } else { range.revoke_the_liar().map(|()| answered) }
 }
 
 impl Range {
@@ -236,6 +244,7 @@ impl Range {
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
                 are_lost: false,
+                is_emptied: false,
                 notebook: BTreeMap::new(),
                 granted: Vec::new(),
             };
@@ -262,6 +271,7 @@ impl Range {
             liar,
             cast,
             fail_together: false,
+            empties: false,
             is_traced: false,
         };
         // All have just started, and must meet before any counts as sound.
@@ -364,6 +374,7 @@ impl Range {
                 (self.copies[at].view.out, self.copies[at].view.unheard) = Default::default();
                 self.drive(at, |raft, env, out| raft.tick(env, out));
             }
+            Event::Restart if self.empties => self.empty(at),
             Event::Restart if self.may_fail(at) => self.restart(at),
             Event::CatchUp => self.catch_up(at, other),
             Event::Retire => self.retire(at),
@@ -417,6 +428,22 @@ impl Range {
             let out = member.take_step(&self.order, step, view).unwrap_or_default();
             self.carry_out(at, out);
         }
+    }
+
+    /// Once in a run. Its node takes nothing from a peer before that has collected its deposits.
+    fn empty(&mut self, at: usize) {
+        if self.answered.at.index == 0 || self.copies.iter().any(|it| it.view.is_emptied) {
+            return;
+        }
+        let me = self.raft(at).me();
+        self.trace(|| format!("{} loses its disk", me.node.0));
+        let copy = &mut self.copies[at];
+        (copy.durable, copy.unsynced) = (Disk::empty(self.first_shape.clone(), Data::Whole), Vec::new());
+        (copy.member, copy.view.is_emptied) = (Member::start(me, copy.durable.clone()), true);
+        (copy.view.notebook, copy.view.out, copy.view.granted) = Default::default();
+        self.messages.retain(|it| it.to != me);
+        self.restart(at);
+        (0..self.copies.len()).filter(|&other| other != at).for_each(|other| self.collect(other, me.node));
     }
 
     fn restart(&mut self, at: usize) {
@@ -581,11 +608,9 @@ impl Range {
         }
         self.answered = if passed.at.index > answered.at.index { passed } else { answered };
         let write = self.tree.last_write(self.answered);
-        if !self
-            .copies
-            .iter()
-            .any(|it| !it.is_gone && self.tree.extends(it.member.raft.log().last_link(), write))
-        {
+        if !self.copies.iter().any(|it| {
+            it.view.is_emptied || (!it.is_gone && self.tree.extends(it.member.raft.log().last_link(), write))
+        }) {
             return self.fail("no honest copy holds an answered write".into());
         }
         if let Some(old) = (0..self.copies.len()).find(|&at| self.would_give_old_value(at, write)) {
@@ -669,3 +694,5 @@ pub const EARLY_SEEDS: u64 = 1 << 32;
 pub const LOST_SEEDS: u64 = 4 << 32;
 /// From this one on, honest copies fail together and in turn.
 pub const TOGETHER_SEEDS: u64 = 2 << 32;
+/// From this one on no copy restarts, and one loses its disk.
+pub const EMPTIED_SEEDS: u64 = 8 << 32;
