@@ -297,7 +297,9 @@ impl<C: Change> Raft<C> {
         let claim = accounts.claim_to(account, self.state.commit.index, log);
         let is_binding =
             |it: &Link| (passed + 1..=account.promised).contains(&it.at.index) && log.holds_link(it);
-        let promised = Some(accounts.last_promise).filter(|it| ask.claim.has_forgotten && is_binding(it));
+        // If its log lacks the note, that may be a liar's other history.
+        let promised = Some(accounts.last_promise)
+            .filter(|it| ask.claim.has_forgotten && is_binding(it) && log.includes(&noted));
         let answer = RaftMessage::Answer(Box::new(Answer {
             nonce: ask.nonce,
             claim,

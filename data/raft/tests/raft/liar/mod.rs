@@ -130,8 +130,7 @@ fn a_move_keeps_one_history_beside_a_liar() {
 #[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
 fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
-    let stuck = run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 500);
-    assert!(stuck.is_empty(), "{}", stuck.join("\n"));
+    outcome(Cast::Move, 8_589_934_697, &range::plan(8_589_934_697), false).unwrap();
 }
 
 #[test]
