@@ -15,7 +15,17 @@ A liar that returns on another disk and *keeps* its key cannot be told from an h
 
 **Honest clusters lose nothing by it.** A note is only of what a quorum has synced, so with one lost disk another copy has the entry. With two, the range used to go on without a word. Now `status` shows `WAITING`, and `draft vouch` gives the writes up. So does revoking a voter.
 
-**What remains is a limit of the threat model.** The write itself is gone, and C knows of it only in memory. If C was out, or restarts before B has met it, no one does. The same holds if C had only promised the entry and never passed it, since the emptied B releases that promise.
-Two of three copies have failed there, and closing it would need a sync for each note, which is what notes exist to avoid.
+**Three more ways to the same loss,** which the review of the design listed:
 
-**Tests.** Two scenarios in `parting.rs`. The planted bugs are `recall-nothing` and `lower-debts-before-meeting`.
+| C | Fix |
+|---|---|
+| Was out, or restarted after its note | [Deposits, and notes that outlast a restart](../../decisions/deposits.md) |
+| Met B before it had collected B's deposits. B's blank claim then lowered the debt, or the two went on first | B takes nothing from a peer until approvers say that this has collected |
+| Had only promised the entry, which the emptied B released | A copy that has yet to meet releases nothing, and B recalls C's last promise. With three voters that entry is on a quorum's disks |
+
+B first recalled the later of the note and the promise. That failed 130 of 10,000 seeds, where recalling no promise failed 15: a liar had given C another history, whose promise then replaced the true note. C now offers a promise only if its log holds the note, and none fails.
+
+**What remains.** C promised the entry and then restarted, so it only doubts its tail. It cannot tell a tail that it promised from one that it took early, or made as leader, which an honest range may drop.
+To wait then would stop honest ranges after a restart and one lost disk. C could know, if it kept each promise as it keeps a note, so this is not forced. With five voters a promise is no sign of a quorum, and is not recalled.
+
+**Tests.** Scenarios in `parting.rs` and `in_turn.rs`, and Raft's `three_voters_back_no_other_history_after_one_has_lost_its_disk_beside_a_liar`. The planted bugs are `recall-nothing` and `lower-debts-before-meeting`.

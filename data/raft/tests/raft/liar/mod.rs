@@ -145,3 +145,10 @@ fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
 fn a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost() {
     outcome(Cast::Move, LOST_SEEDS + 5_919, &range::plan(5_919), false).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "another history")]
+fn known_issue_three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar() {
+    let first = EMPTIED_SEEDS + TOGETHER_SEEDS;
+    run(Cast::Three, first..first + 5_000);
+}

@@ -374,7 +374,7 @@ impl Range {
                 (self.copies[at].view.out, self.copies[at].view.unheard) = Default::default();
                 self.drive(at, |raft, env, out| raft.tick(env, out));
             }
-            Event::Restart if self.empties => self.empty(at),
+            Event::Restart if self.empties && (at == other || !self.fail_together) => self.empty(at),
             Event::Restart if self.may_fail(at) => self.restart(at),
             Event::CatchUp => self.catch_up(at, other),
             Event::Retire => self.retire(at),
@@ -694,5 +694,5 @@ pub const EARLY_SEEDS: u64 = 1 << 32;
 pub const LOST_SEEDS: u64 = 4 << 32;
 /// From this one on, honest copies fail together and in turn.
 pub const TOGETHER_SEEDS: u64 = 2 << 32;
-/// From this one on no copy restarts, and one loses its disk.
+/// From this one on they repeat again, and one copy loses its disk. None restarts, unless copies fail together.
 pub const EMPTIED_SEEDS: u64 = 8 << 32;
