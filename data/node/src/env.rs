@@ -308,11 +308,6 @@ impl Environment for Env {
         self.peers.alone.is_any_out() || !self.local.notebook.is_empty()
     }
 
-    fn is_lost(&self, node: ProcessId) -> bool {
-        let map = self.chain.map();
-        self.is_retired(node) || map.is_dead(node) || map.is_silent(node)
-    }
-
     fn knows_of_start(&self, node: ProcessId) -> bool {
         self.starts.is_known_to(node, 0)
     }

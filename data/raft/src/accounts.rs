@@ -24,7 +24,7 @@
 //! for only what a quorum has synced, so every debt is in every later leader's log.
 
 use countersign_types::order::Seat;
-use countersign_types::wire::history::Claim;
+use countersign_types::wire::history::{Claim, Deposit};
 use countersign_types::wire::raft::{Index, Link, Position, Term};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
@@ -78,8 +78,8 @@ pub(crate) struct Apart {
     pub deposited: Index,
     /// The latest deposit, while that does not show that this copy has passed an entry of its term.
     pub opening: Option<Link>,
-    /// The latest debt that the owner has handed in, and how far its creditor had passed.
-    pub taken: (Position, Position),
+    /// The latest debt that the owner has handed in.
+    pub taken: Option<Deposit>,
     /// What an earlier start had deposited for it, until the two meet.
     pub claim: Option<Link>,
 }
@@ -105,7 +105,7 @@ pub(crate) struct Account {
     /// How far it has promised or noted this copy's log in this term, and how far it has that on its disk.
     pub credit: Index,
     pub synced: Index,
-    /// How far it has done so in any term.
+    /// How far it has done so in any term, or approvers have held a deposit for it.
     pub best_credit: Index,
     /// Its first and its latest promise of entries that have yet to come here.
     early: Option<Box<[Link; 2]>>,
@@ -130,6 +130,8 @@ pub(crate) struct Account {
     pub untold: Index,
     /// It has said that it went on without the entry at this index, or 0.
     pub overruled: Index,
+    /// The last term in which it has claimed all that it has passed.
+    pub spoke_in: Term,
     pub apart: Option<Box<Apart>>,
     pub debt: Option<Box<Debt>>,
     pub question: Option<Box<Question>>,
@@ -167,6 +169,8 @@ pub(crate) struct Accounts {
     pub is_yielding: bool,
     /// It waits to pass this entry, and takes the promises that it lacks for late from this time on.
     pub awaited: Option<(Index, Millis)>,
+    /// The entry that it last acknowledged while it could take no more, and when it may do so again.
+    pub repeated: Option<(Index, Millis)>,
     /// It is to drop its log from this entry on, and may not yet.
     pub would_drop: Option<Link>,
     /// How far back it has dropped its log in this term, because the leader's opening named another hash.
@@ -203,6 +207,7 @@ impl Account {
             witness: None,
             untold: 0,
             overruled: 0,
+            spoke_in: 0,
             apart: None,
             debt: None,
             question: None,
@@ -248,7 +253,7 @@ impl Account {
         self.void_deposits();
     }
 
-    fn void_deposits(&mut self) {
+    pub fn void_deposits(&mut self) {
         self.apart.iter_mut().for_each(|it| (it.depositing, it.deposited) = (0, 0));
     }
 
@@ -303,6 +308,23 @@ impl Account {
         }
         self.question.iter_mut().for_each(|question| question.is_latest = false);
         link
+    }
+
+    /// Takes what it has deposited, or what an earlier start had noted for it.
+    pub fn take_kept(&mut self, Deposit { term, passed, link, .. }: Deposit, log: &Log) {
+        if term < self.spoke_in {
+            return;
+        }
+        // It may be from a copy that has restarted, so it lowers no debt.
+        self.take_claim(
+            &Claim { passed, entrusted: Some(link), has_forgotten: true, ..Claim::default() },
+            term,
+            false,
+            log,
+        );
+        // No word that it sent before that may lower the debt.
+        self.debt.iter_mut().for_each(|debt| debt.said_in = debt.said_in.max(term));
+        self.question.iter_mut().for_each(|question| question.is_latest = false);
     }
 
     /// The last position that the other may have passed on this copy's word, if its log ends no later than `doubt`.
@@ -476,7 +498,13 @@ impl Accounts {
         }
         // A later link of its own log would not stand for one that the log lacks.
         let recalled = account.recalled.as_deref().copied();
-        let relied_on = [applied, entrusted, recalled, account.earlier_claim()]
+        // The other cannot refuse a deposit, as it can a note.
+        let deposited = account
+            .apart
+            .as_ref()
+            .and_then(|it| log.link_at(it.depositing))
+            .filter(|it| it.at > self.passed.at);
+        let relied_on = [applied, entrusted, recalled, deposited, account.earlier_claim()]
             .into_iter()
             .flatten()
             .max_by_key(|link| link.at);

@@ -28,11 +28,6 @@ pub trait Environment {
         false
     }
 
-    /// For a node that is out: whether approvers have lost it too, or operators have retired it.
-    fn is_lost(&self, node: ProcessId) -> bool {
-        self.is_out(node)
-    }
-
     /// Whether `node` is out and may return, so that approvers must hold for it whatever is backed without it.
     fn deposits_for(&self, _node: ProcessId) -> bool {
         false

@@ -59,7 +59,7 @@ pub struct Answer {
 }
 
 /// How far one copy may back answers, for another that it cannot ask. It binds that copy as a [`Claim`] would.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Deposit {
     pub range: RangeId,
     pub from: CopyId,
@@ -71,9 +71,10 @@ pub struct Deposit {
 }
 
 impl Deposit {
-    /// Of two between the same nodes in one range, the greater stands for both.
-    pub fn rank(&self) -> (CopyId, CopyId, Position, Position) {
-        (self.to, self.from, self.link.at, self.passed.at)
+    /// Of two between the same nodes in one range, the greater stands for both. A copy backs answers only once it has passed
+    /// an entry of its present term, which is greater than any that it has dropped.
+    pub fn rank(&self) -> (CopyId, CopyId, Position, Position, Term) {
+        (self.to, self.from, self.link.at, self.passed.at, self.term)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What binds two copies while they cannot ask each other: the deposits that one leaves with the approvers, and what the
 //! owner has kept through a restart.
 
-use countersign_types::wire::history::{Bond, Claim, Deposit};
+use countersign_types::wire::history::{Bond, Deposit};
 
 use super::*;
 use crate::accounts::{Account, Debt};
@@ -20,13 +20,18 @@ impl<C: Change> Raft<C> {
                 continue;
             }
             let apart = account.apart.get_or_insert_default();
-            (apart.is_awaited, apart.claim) = (is_awaited, claim.filter(|link| log.includes(link)));
-            let is_new = |it: &Deposit| (it.link.at, it.passed.at) > apart.taken;
-            let Some(Deposit { term, passed, link, .. }) = debt.filter(is_new) else { continue };
-            apart.taken = (link.at, passed.at);
-            // It may be old, so it lowers no debt.
-            let claim = Claim { passed, entrusted: Some(link), has_forgotten: true, ..Claim::default() };
-            account.take_claim(&claim, term, false, log);
+            // If it has dropped that entry since, it may still have passed those before it.
+            let held = |link: Link| {
+                if log.includes(&link) { Some(link) } else { log.link_at(log.last_within(link.at)) }
+            };
+            (apart.is_awaited, apart.claim) = (is_awaited, claim.and_then(held));
+            let new = debt.filter(|it| apart.taken.is_none_or(|taken| taken.rank() < it.rank()));
+            apart.taken = new.or(apart.taken);
+            if !is_awaited {
+                account.void_deposits();
+            }
+            let Some(kept @ Deposit { passed, .. }) = new else { continue };
+            account.take_kept(kept, log);
             // What the other has passed in a later term leads on from all that either has passed before. Of what it has
             // only asked for, it may yet drop some.
             for bound in [&mut account.doubt, &mut account.promised] {
@@ -74,11 +79,14 @@ impl<C: Change> Raft<C> {
         out: &mut Vec<Output>,
     ) {
         let State { accounts, log, me, term, .. } = &mut self.state;
-        let apart = accounts.of(Seat { node, copy: deposit.to }).and_then(|it| it.apart.as_deref_mut());
-        if let Some(apart) = apart.filter(|_| (deposit.from, deposit.term) == (me.copy, *term))
+        if let Some(Account { apart: Some(apart), best_credit, .. }) =
+            accounts.of(Seat { node, copy: deposit.to })
+            && (deposit.from, deposit.term) == (me.copy, *term)
             && log.holds_link(&deposit.link)
         {
-            apart.deposited = apart.deposited.max(deposit.link.at.index);
+            apart.deposited = apart.deposited.max(deposit.link.at.index.min(apart.depositing));
+            // It may apply that far without passing, and must then claim it as it would a note.
+            *best_credit = apart.deposited.max(*best_credit);
             self.review(env, out);
         }
     }
@@ -113,10 +121,12 @@ impl<C: Change> Raft<C> {
         let is_released = match bond {
             Bond::Claim => {
                 let is_told = account.is_met && account.untold == 0;
-                return Some(is_told && self.state.accounts.passed.at >= kept.link.at);
+                let is_void = account.apart.as_ref().is_none_or(|it| it.depositing == 0);
+                return Some(is_told && (is_void || self.state.accounts.passed.at >= kept.link.at));
             }
             Bond::Debt => {
-                account.apart.as_ref().is_some_and(|it| it.taken.0 >= kept.link.at) && account.debt.is_none()
+                account.apart.as_ref().is_some_and(|it| it.taken.is_some_and(|it| it.rank() >= kept.rank()))
+                    && account.debt.is_none()
             }
         };
         Some(is_released || self.has_saved(&kept.link))

@@ -37,7 +37,7 @@ impl<C: Change> Raft<C> {
         }
         self.campaign_at.take_if(|_| is_heard);
         if self.is_busy() {
-            self.say_busy(from, slice.commit, out);
+            self.say_busy(from, slice.commit, env, out);
             return None;
         }
         self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
@@ -61,7 +61,7 @@ impl<C: Change> Raft<C> {
             }
             Fit::TooFar => {
                 self.state.request_image(from, out);
-                self.say_busy(from, slice.commit, out);
+                self.say_busy(from, slice.commit, env, out);
             }
         }
         self.review(env, out);
@@ -69,11 +69,14 @@ impl<C: Change> Raft<C> {
     }
 
     /// It still acknowledges what it has promised. Others may have applied that, and they can agree on an image for this copy
-    /// only once the leader has too.
+    /// only once the leader has too. A leader answers each acknowledgment with entries, so it repeats none at once.
     #[cold]
-    fn say_busy(&self, leader: Seat, committed: Index, out: &mut Vec<Output>) {
-        if self.matched() > committed && self.recovery.is_done() && !self.state.awaits_save {
-            self.acknowledge(leader, self.matched(), out);
+    fn say_busy(&mut self, leader: Seat, committed: Index, env: &dyn Environment, out: &mut Vec<Output>) {
+        let (matched, last) = (self.matched(), self.state.accounts.repeated);
+        let is_due = last.is_none_or(|(index, due_at)| index != matched || env.now() >= due_at);
+        if is_due && matched > committed && self.recovery.is_done() && !self.state.awaits_save {
+            self.state.accounts.repeated = Some((matched, env.deadline(Timer::Late)));
+            self.acknowledge(leader, matched, out);
         }
         self.state.send(leader, RaftMessage::Busy, out);
     }

@@ -392,6 +392,7 @@ impl<C: Change> Raft<C> {
         let is_timely = term == *own_term;
         let claim = &Claim { asked: claim.asked.filter(|_| is_timely), ..claim.clone() };
         let Some(account) = accounts.of(from) else { return Link::default() };
+        account.spoke_in = account.spoke_in.max(if claim.has_forgotten { 0 } else { term });
         let noted = account.take_claim(claim, if is_timely { term } else { 0 }, is_current && is_timely, log);
         // One that has yet to meet this copy may have lost its disk, and so not know what it has passed.
         if !claim.has_forgotten && log.term_at(account.promised).is_none_or(|promised_in| promised_in < term)

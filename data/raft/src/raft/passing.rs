@@ -214,13 +214,13 @@ impl<C: Change> Raft<C> {
         }
     }
 
-    /// A voter that this one has left out still needs its word, so the two cannot part unless each has left the other out.
-    /// But no one needs a learner's word. A liar could give it another history, and with it outvote the voter for an image.
+    /// A voter that is out leaves deposits for the other voters, but none for a learner. A liar could give that another
+    /// history, and with it outvote the voter for an image. So a learner then applies only what two voters have passed.
     #[inline]
     pub(super) fn does_without(&self, account: &Account, env: &dyn Environment) -> bool {
         let (State { members, me, .. }, node) = (&self.state, account.seat.node);
         account.is_gone
-            || (env.is_out(node) && (members.committed().voters.contains(me) || env.is_lost(node)))
+            || (env.is_out(node) && (members.committed().voters.contains(me) || !env.deposits_for(node)))
     }
 
     #[inline]

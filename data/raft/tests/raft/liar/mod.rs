@@ -12,7 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, EARLY_SEEDS, EMPTIED_SEEDS, Event, LOST_SEEDS, STUCK, TOGETHER_SEEDS};
+use range::{Cast, EARLY_SEEDS, EMPTIED_SEEDS, Event, STRICT_SEEDS, STUCK, TOGETHER_SEEDS};
 
 /// Three voters stay stopped in these, after both honest copies have restarted.
 const STUCK_SEEDS: [u64; 2] = [4_294_971_492, 4_294_972_717];
@@ -57,12 +57,8 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
     println!("{cast:?}, seeds {seeds:?}: {answered} entries were answered while the liar was at large");
     let stuck = Vec::from_iter(failures.extract_if(.., |it| it.ends_with(STUCK)));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
-    // Five voters are seldom all there, least of all if they may fail at once.
-    let per_entry = match cast {
-        Cast::Five if seeds.start >= TOGETHER_SEEDS => 5,
-        Cast::Five => 2,
-        _ => 1,
-    };
+    // Five voters that may all fail at once are seldom all there.
+    let per_entry = if cast == Cast::Five && seeds.start >= TOGETHER_SEEDS { 3 } else { 1 };
     assert!(is_traced || answered * per_entry > seeds.end - seeds.start, "the runs hardly get anywhere");
     stuck
 }
@@ -143,7 +139,16 @@ fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
 
 #[test]
 fn a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost() {
-    outcome(Cast::Move, LOST_SEEDS + 5_919, &range::plan(5_919), false).unwrap();
+    let seed = 8_589_935_595;
+    let outcome = outcome(Cast::Move, STRICT_SEEDS + seed, &range::plan(seed), false);
+    assert!(outcome.as_ref().err().is_none_or(|it| it == STUCK), "{outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "applies another history")]
+fn known_issue_a_liar_spoils_no_follower_that_its_deposed_leader_has_left_out() {
+    let seed = 8_589_943_988;
+    outcome(Cast::Three, STRICT_SEEDS + seed, &range::plan(seed), false).unwrap();
 }
 
 #[test]

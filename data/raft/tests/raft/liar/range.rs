@@ -62,8 +62,6 @@ pub struct View {
     revoked: Option<ProcessId>,
     seated: Option<Seat>,
     sends_early: bool,
-    /// Approvers have lost each node that is out.
-    are_lost: bool,
     is_emptied: bool,
     notebook: BTreeMap<(ProcessId, Bond), Deposit>,
     /// The nodes without which it may answer reads.
@@ -110,10 +108,6 @@ impl Environment for View {
         true
     }
 
-    fn is_lost(&self, node: ProcessId) -> bool {
-        self.revoked == Some(node) || self.are_lost
-    }
-
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
         if self.is_emptied { Trust::Never } else { Trust::Proved }
     }
@@ -139,6 +133,7 @@ pub struct Copy {
     unsynced: Vec<(Disk, Vec<Output>)>,
     /// The honest copies that have not answered since it restarted, each with the questions that it has put to them.
     unmet: Vec<(Seat, Vec<u64>)>,
+    receipts: Vec<(ProcessId, Deposit)>,
     wants_image: bool,
     is_gone: bool,
 }
@@ -169,6 +164,7 @@ pub struct Range {
     violation: Option<String>,
     fail_together: bool,
     empties: bool,
+    is_strict: bool,
     is_traced: bool,
 }
 
@@ -207,11 +203,10 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 
 /// Returns how many entries were answered before the liar was revoked.
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
-    let (empties, are_lost, seed) = (seed >= EMPTIED_SEEDS, seed >= LOST_SEEDS, seed % LOST_SEEDS);
+    let (empties, is_strict, seed) = (seed >= EMPTIED_SEEDS, seed & STRICT_SEEDS != 0, seed % STRICT_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
-    range.empties = empties;
+    (range.empties, range.is_strict) = (empties, is_strict);
     range.copies.iter_mut().for_each(|copy| copy.view.sends_early = seed >= EARLY_SEEDS);
-    range.copies.iter_mut().for_each(|copy| copy.view.are_lost = are_lost || seed >= TOGETHER_SEEDS);
     range.fail_together = seed >= TOGETHER_SEEDS;
     range.is_traced = is_traced;
     for &(event, details) in events {
@@ -243,13 +238,21 @@ impl Range {
                 revoked: None,
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
-                are_lost: false,
                 is_emptied: false,
                 notebook: BTreeMap::new(),
                 granted: Vec::new(),
             };
             let (member, unsynced, unmet) = (Member::start(me, disk.clone()), Vec::new(), Vec::new());
-            Copy { member, view, durable: disk, unsynced, unmet, wants_image: false, is_gone: false }
+            Copy {
+                member,
+                view,
+                durable: disk,
+                unsynced,
+                unmet,
+                receipts: Vec::new(),
+                wants_image: false,
+                is_gone: false,
+            }
         });
         let mut range = Self {
             copies: copies.collect(),
@@ -272,6 +275,7 @@ impl Range {
             cast,
             fail_together: false,
             empties: false,
+            is_strict: false,
             is_traced: false,
         };
         // All have just started, and must meet before any counts as sound.
@@ -344,6 +348,12 @@ impl Range {
                     if is_kept { self.messages[which].clone() } else { self.messages.remove(which) };
                 self.deliver(envelope);
                 (0..self.copies.len()).for_each(|at| self.deposit(at));
+                if !self.fail_together {
+                    let waiting = Vec::from_iter(
+                        (0..self.copies.len()).filter(|&at| !self.copies[at].receipts.is_empty()),
+                    );
+                    waiting.into_iter().for_each(|at| self.sync(at));
+                }
             }
             Event::Answer => self.to_liar.pop().into_iter().for_each(|envelope| self.answer(envelope)),
             Event::Lead => self.lead(at),
@@ -403,6 +413,13 @@ impl Range {
             self.collect(at, to);
             self.trace(|| format!("{} deposits {} for {}", me.0, describe::position(deposit.link.at), to.0));
             self.depot.push(([me, to], deposit));
+            self.copies[at].receipts.push((to, deposit));
+        }
+    }
+
+    /// A receipt counts once the node's own disk has the deposit, which follows its entries there.
+    fn take_receipts(&mut self, at: usize, receipts: Vec<(ProcessId, Deposit)>) {
+        for (to, deposit) in receipts {
             self.copies[at].view.keep(
                 to,
                 Bond::Claim,
@@ -436,6 +453,7 @@ impl Range {
             return;
         }
         let me = self.raft(at).me();
+        (0..self.copies.len()).filter(|&other| other != at).for_each(|other| self.collect(other, me.node));
         self.trace(|| format!("{} loses its disk", me.node.0));
         let copy = &mut self.copies[at];
         (copy.durable, copy.unsynced) = (Disk::empty(self.first_shape.clone(), Data::Whole), Vec::new());
@@ -443,7 +461,6 @@ impl Range {
         (copy.view.notebook, copy.view.out, copy.view.granted) = Default::default();
         self.messages.retain(|it| it.to != me);
         self.restart(at);
-        (0..self.copies.len()).filter(|&other| other != at).for_each(|other| self.collect(other, me.node));
     }
 
     fn restart(&mut self, at: usize) {
@@ -456,6 +473,7 @@ impl Range {
         let copy = &mut self.copies[at];
         copy.member.raft.unsaved(|node, bond, deposit| copy.view.keep(node, bond, deposit));
         self.parcels.retain(|it| it.0[0] != me.node);
+        copy.receipts.clear();
         copy.unsynced.truncate(self.random.random_range(0..=copy.unsynced.len()));
         copy.unsynced.drain(..).for_each(|(disk, _)| copy.durable = disk);
         (copy.member, copy.unmet, copy.wants_image) = (Member::start(me, copy.durable.clone()), unmet, false);
@@ -557,6 +575,7 @@ impl Range {
                 queue.drain(..queue.len().saturating_sub(IN_FLIGHT * self.copies.len()));
             }
             Output::Sync(term, link) => self.drive(at, |raft, env, out| raft.synced(term, link, env, out)),
+            Output::Deposit(node, deposit) => self.parcels.push(([from.node, node], *deposit)),
             Output::FetchImage(_) => self.copies[at].wants_image = true,
             Output::Shun(node) if node != self.liar.node => {
                 self.fail(format!("{} shuns {}", from.node.0, node.0))
@@ -566,11 +585,13 @@ impl Range {
     }
 
     fn sync(&mut self, at: usize) {
+        self.deposit(at);
+        let receipts = std::mem::take(&mut self.copies[at].receipts);
         for (disk, waiting) in std::mem::take(&mut self.copies[at].unsynced) {
             self.copies[at].durable = disk;
             waiting.into_iter().for_each(|output| self.emit(at, output));
         }
-        self.deposit(at);
+        self.take_receipts(at, receipts);
     }
 
     fn fail(&mut self, violation: String) {
@@ -596,11 +617,12 @@ impl Range {
         // What a follower passes reaches a client only through its leader.
         let is_backed = self.can_answer(at) && (is_sure || passed.at.index > commit.at.index);
         let passed = if is_backed { passed } else { ROOT };
-        // A learner that is ahead of the honest voters may apply entries on the liar's word. It may not back them.
+        // A follower whose deposed leader has left it out may apply that one's entries on the liar's word, and so may a
+        // learner that is ahead of the honest voters. Neither may back them.
         let (is_misled, is_forked) = (parts(commit), parts(passed));
         self.has_misled |= is_misled;
         let votes = self.raft(at).members().committed().voters.contains(&self.raft(at).me());
-        if is_misled && votes {
+        if is_misled && votes && (!self.has_left_out || self.is_strict) {
             return self.fail(format!("{me} applies another history"));
         }
         if is_forked {
@@ -690,8 +712,8 @@ impl Range {
 
 /// From this seed on, leaders send entries early.
 pub const EARLY_SEEDS: u64 = 1 << 32;
-/// From this one on they repeat, but a learner too goes on without a voter that is out.
-pub const LOST_SEEDS: u64 = 4 << 32;
+/// From this one on they repeat, but no voter may apply another history even while it is out.
+pub const STRICT_SEEDS: u64 = 4 << 32;
 /// From this one on, honest copies fail together and in turn.
 pub const TOGETHER_SEEDS: u64 = 2 << 32;
 /// From this one on they repeat again, and one copy loses its disk. None restarts, unless copies fail together.
