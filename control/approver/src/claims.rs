@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::starts::StartId;
-use countersign_types::wire::health::{Claims, GRANT_MS, HealthMessage, Rivals};
+use countersign_types::wire::health::{Claims, GRANT_MS, HealthMessage, MOST_GRANT_MS, Rivals};
 use countersign_types::{Millis, ProcessId};
 
 use crate::depot::Depot;
@@ -17,6 +17,7 @@ const STARTS_PER_NODE: usize = 2;
 #[derive(Default)]
 struct Held {
     at_ms: Millis,
+    until_ms: Millis,
     claims: Claims,
     granted: BTreeSet<ProcessId>,
 }
@@ -33,7 +34,7 @@ pub struct Register {
 impl Register {
     /// One that `is_new` has had no earlier start, or has lost its disk and so is the one approver that may fail.
     pub fn new(life: StartId, is_new: bool, now_ms: Millis) -> Self {
-        let grants_from_ms = if is_new { 0 } else { now_ms + GRANT_MS };
+        let grants_from_ms = if is_new { 0 } else { now_ms + MOST_GRANT_MS };
         Self { life, held: BTreeMap::new(), grants_from_ms, untold: BTreeSet::new() }
     }
 
@@ -41,7 +42,7 @@ impl Register {
     pub fn note(
         &mut self,
         node: ProcessId,
-        claims: Claims,
+        mut claims: Claims,
         depot: &Depot,
         now_ms: Millis,
     ) -> Option<HealthMessage> {
@@ -54,6 +55,8 @@ impl Register {
         let peers = before.peers.keys().chain(claims.peers.keys());
         self.untold.extend(peers.filter(|peer| before.peers.get(peer) != claims.peers.get(peer)));
         held.granted.retain(|peer| claims.peers.contains_key(peer));
+        claims.lasts_ms = claims.lasts_ms.clamp(GRANT_MS, MOST_GRANT_MS);
+        held.until_ms = held.until_ms.max(now_ms + claims.lasts_ms);
         (held.at_ms, held.claims) = (now_ms, claims);
         if self.starts(node).count() > STARTS_PER_NODE {
             let others = self.starts(node).filter(|it| it.claims.start != start);
@@ -86,7 +89,7 @@ impl Register {
             let is_free = |peer: &&ProcessId| !answer.rivals.contains_key(peer) && !depot.holds(**peer, node);
             granted.extend(claims.peers.keys().filter(is_free).filter(|_| now_ms >= self.grants_from_ms));
             (answer.read, answer.granted) = (
-                Some((claims.start, claims.serial, claims.sent_ms.saturating_add(GRANT_MS * 3 / 4))),
+                Some((claims.start, claims.serial, claims.sent_ms.saturating_add(claims.lasts_ms * 3 / 4))),
                 granted.clone(),
             );
         }
@@ -95,7 +98,9 @@ impl Register {
 
     /// It has heard no one for this long, which is no evidence against them.
     pub fn note_pause(&mut self, now_ms: Millis, gap_ms: Millis) {
-        self.held.values_mut().for_each(|it| it.at_ms = now_ms.min(it.at_ms + gap_ms));
+        for it in self.held.values_mut() {
+            it.until_ms = it.until_ms.max((it.until_ms + gap_ms).min(now_ms + it.claims.lasts_ms));
+        }
     }
 
     /// Ends the claims of silent nodes. Returns what to tell those nodes, of the ones that it hears, whose answers have changed.
@@ -105,7 +110,7 @@ impl Register {
         now_ms: Millis,
         hears: impl Fn(ProcessId) -> bool,
     ) -> Vec<(ProcessId, HealthMessage)> {
-        let lapsed = self.held.extract_if(.., |_, it| now_ms - it.at_ms >= GRANT_MS);
+        let lapsed = self.held.extract_if(.., |_, it| now_ms >= it.until_ms);
         self.untold.extend(lapsed.flat_map(|(_, it)| it.claims.peers.into_keys()));
         let untold = std::mem::take(&mut self.untold).into_iter().filter(|&node| hears(node));
         untold.map(|node| (node, self.tell(node, depot, now_ms))).collect()

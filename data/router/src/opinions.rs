@@ -138,9 +138,15 @@ impl Router {
             let begun_ms = pending.tally.begun_ms.unwrap_or(now.steady_ms);
             let lessor = pending.tally.awaited_lease.filter(|&node| self.leases.is_coming(node, begun_ms));
             let timeout_ms = |node: ProcessId| self.links[node].timeout_ms(OPINION_MS).min(MAX_OPINION_MS);
-            if pending.stage == Stage::Sent(leader)
-                && now.steady_ms < pending.sent_ms + timeout_ms(leader).max(lessor.map_or(0, timeout_ms))
-            {
+            let mut wait_ms = timeout_ms(leader).max(lessor.map_or(0, timeout_ms));
+            // Beside a voter that is down, the log would wait for the same follower, and twice as long.
+            let (members, _) = self.leaders.members(self.chain.map(), pending.range);
+            if members.iter().any(|&node| self.links[node].down) {
+                let needed = pending.tally.silent().filter(|&node| !self.links[node].down);
+                wait_ms =
+                    needed.map(|node| self.links[node].timeout_ms(OPINION_MS)).fold(wait_ms, Millis::max);
+            }
+            if pending.stage == Stage::Sent(leader) && now.steady_ms < pending.sent_ms + wait_ms {
                 self.claimed.push_back((now.steady_ms, number));
                 continue;
             }

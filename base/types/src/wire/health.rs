@@ -18,8 +18,9 @@ use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed, Span};
 
 /// How often a node sends each approver a [`Heartbeat`].
 pub const HEARTBEAT_MS: Millis = 500;
-/// How long an approver keeps a claim that is not repeated.
+/// How long an approver keeps a claim that is not repeated, and the most that a slow node may ask for.
 pub const GRANT_MS: Millis = 5 * HEARTBEAT_MS / 2;
+pub const MOST_GRANT_MS: Millis = 2 * GRANT_MS;
 /// The most deposits in one message. Each parcel counts as one more.
 pub const MESSAGE_DEPOSITS: usize = 512;
 /// How often a router repeats [`HealthMessage::Unreached`].
@@ -174,6 +175,8 @@ pub struct Claims {
     pub serial: u64,
     /// By the node's steady clock.
     pub sent_ms: Millis,
+    /// How long approvers are to keep them. A grant must outlast its way to the node, or no lease could rest on it.
+    pub lasts_ms: Millis,
     pub peers: BTreeMap<ProcessId, Need>,
 }
 

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::starts::StartId;
-use countersign_types::wire::health::{self, HEARTBEAT_MS, HealthMessage, LEASE_MS, Need, Rivals};
+use countersign_types::wire::health::{self, GRANT_MS, HEARTBEAT_MS, HealthMessage, LEASE_MS, Need, Rivals};
 use countersign_types::{Millis, Outbox, ProcessId};
 
 use crate::limits::*;
@@ -182,7 +182,7 @@ impl Claims {
         &mut self,
         approvers: impl Iterator<Item = ProcessId>,
         start: StartId,
-        gap_ms: Millis,
+        [gap_ms, slowness_ms]: [Millis; 2],
         now: Millis,
         out: &mut Outbox,
     ) {
@@ -199,7 +199,8 @@ impl Claims {
         }
         self.sent = (self.serial, now);
         let peers = self.own.iter().map(|(&peer, claim)| (peer, claim.need)).collect();
-        let claims = health::Claims { start, serial: self.serial, sent_ms: now, peers };
+        let lasts_ms = GRANT_MS + 2 * slowness_ms;
+        let claims = health::Claims { start, serial: self.serial, sent_ms: now, lasts_ms, peers };
         for id in approvers {
             if self.approvers.contains_key(&id) && !is_hopeless {
                 self.asked_ms.entry(id).or_insert(now);

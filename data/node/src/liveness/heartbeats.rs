@@ -6,7 +6,7 @@ use countersign_raft::Environment;
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::rate::Bucket;
 use countersign_types::wire::health::{
-    DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, NodeStats, Word,
+    DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, Listing, NodeStats, Word,
 };
 use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 
@@ -210,7 +210,12 @@ impl Heartbeats {
             (Role::Router | Role::Reader, HealthMessage::AskLease { session, asked_ms, waived }) => {
                 env.peers.alone.lessees.note((from.id, session), asked_ms, &waived, now);
                 env.peers.alone.follow(&env.local.untold, now);
-                let lease = Lease { asked_ms, listed: env.peers.alone.listed(now) };
+                let mut lease = Lease { asked_ms, listed: env.peers.alone.listed(now) };
+                if let Some(uncollected) = &env.starts.uncollected {
+                    let Some(peers) = uncollected.peers() else { return Some(Heard::default()) };
+                    lease.listed.retain(|(node, ..)| !peers.contains(node));
+                    lease.listed.extend(peers.iter().map(|&node| (node, Listing::Unsettled, 0)));
+                }
                 out.send(from, HealthMessage::Lease { session, lease });
                 Some(Heard::default())
             }
@@ -296,7 +301,8 @@ impl Heartbeats {
         let gap_ms = if env.peers.thinning() > 1 { PROBE_MS } else { 0 };
         let (approvers, start) =
             (env.chain.charter().with_role(Role::Approver), env.starts.saved.history.first_id());
-        env.peers.alone.claims.poll(approvers, start, gap_ms, now, out);
+        let slowness_ms = env.slowness_ms(env.me);
+        env.peers.alone.claims.poll(approvers, start, [gap_ms, slowness_ms], now, out);
         env.peers.alone.to_ping().into_iter().for_each(|node| env.peers.hurry(node));
         let mut concerned = std::mem::take(&mut env.peers.alone.changed);
         for &node in &concerned {

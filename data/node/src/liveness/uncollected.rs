@@ -24,6 +24,11 @@ impl Uncollected {
         self.peers.as_ref().is_none_or(|peers| peers.contains(&peer))
     }
 
+    /// The peers whose reads may be old, if it knows them yet.
+    pub fn peers(&self) -> Option<&BTreeSet<ProcessId>> {
+        self.peers.as_ref()
+    }
+
     /// It takes `needed` answers.
     pub fn note(&mut self, approver: ProcessId, peers: BTreeSet<ProcessId>, needed: usize, now: Millis) {
         self.named.insert(approver, (now, peers));

@@ -109,3 +109,22 @@ fn a_new_term_can_open_behind_entries_that_fill_the_leaders_share() {
     assert_eq!([(); 2].map(|()| rig.offer(1, &large, 1)), [1, 0]);
     assert_eq!([rig.offer(1, &Action::Doubt(0), 3), rig.offer(2, &Action::Open, 1)], [3, 1]);
 }
+
+/// A leader answers each acknowledgment with entries, so two twins of one would double the traffic at every round.
+#[test]
+fn a_copy_that_can_take_no_entries_does_not_acknowledge_at_every_offer() {
+    let mut rig = Rig::with_data();
+    rig.offer(1, &Action::Open, 1);
+    let slice = Slice {
+        after: Position { term: 1, index: 1 << 40 },
+        entries: Vec::new().into(),
+        commit: 1,
+        held: 0,
+        oldest: true,
+    };
+    let offer =
+        |_| bodies(rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice.clone()))]));
+    let answers = Vec::from_iter((0..10).flat_map(offer));
+    assert_eq!(answers.iter().filter(|it| matches!(it, Body::Raft(RaftMessage::Busy))).count(), 10);
+    assert_eq!(answers.iter().filter(|it| matches!(it, Body::Raft(RaftMessage::Appended(_)))).count(), 1);
+}

@@ -133,22 +133,10 @@ fn no_request_fails_if_one_voter_is_lost_and_another_is_slow() {
 }
 
 /// A failover takes about seven of those round trips, which is more than a request may wait.
-#[track_caller]
-fn assert_soon_serves_again(round_trip_ms: Millis) {
-    let failed = failures_beside_a_loss(round_trip_ms);
-    assert!(failed.iter().all(|&sent_ms| sent_ms < LOSS_MS + 5_000), "requests still fail: {failed:?}");
-}
-
 #[test]
-fn ranges_soon_serve_again_even_if_that_voter_takes_most_of_a_second() {
-    assert_soon_serves_again(800);
-}
-
-/// Its deposit is one more of those round trips for each request.
-#[test]
-#[should_panic(expected = "requests still fail")]
-fn known_issue_ranges_soon_serve_again_even_if_that_voter_takes_a_second() {
-    assert_soon_serves_again(1_000);
+fn ranges_soon_serve_again_even_if_that_voter_takes_a_second() {
+    let failed = failures_beside_a_loss(1_000);
+    assert!(failed.iter().all(|&sent_ms| sent_ms < LOSS_MS + 5_000), "{failed:?}");
 }
 
 #[test]
