@@ -281,11 +281,22 @@ impl Account {
 
     /// Takes its claim, made in `term`. Returns how much of that now binds this copy.
     ///
-    /// A claim that `is_current` is the other's latest, so it may also lower the debt.
-    pub fn take_claim(&mut self, claim: &Claim, term: Term, is_current: bool, log: &Log) -> Link {
+    /// A claim that `is_current` is the other's latest, so it may also lower the debt. This copy has itself claimed its log
+    /// through `relied_on`, so no honest range has other entries there, of any term.
+    pub fn take_claim(
+        &mut self,
+        claim: &Claim,
+        term: Term,
+        is_current: bool,
+        (log, relied_on): (&Log, Index),
+    ) -> Link {
         // Were it to note what contradicts its log, one copy's fault would stop them both.
         let link = match claim.asked.filter(|asked| asked.at > claim.passed.at) {
-            Some(asked) if !log.contradicts(&asked) => asked,
+            Some(asked)
+                if !log.contradicts(&asked) && (asked.at.index > relied_on || log.includes(&asked)) =>
+            {
+                asked
+            }
             _ => claim.passed,
         };
         let is_refused = claim.asked.is_some_and(|asked| asked != link);
@@ -320,7 +331,7 @@ impl Account {
             &Claim { passed, entrusted: Some(link), has_forgotten: true, ..Claim::default() },
             term,
             false,
-            log,
+            (log, 0),
         );
         // No word that it sent before that may lower the debt.
         self.debt.iter_mut().for_each(|debt| debt.said_in = debt.said_in.max(term));

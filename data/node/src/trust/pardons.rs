@@ -53,6 +53,7 @@ impl Pardons {
             }
             if vouched.is_some() {
                 state.raft.waive();
+                state.raft.give_up_tail(env);
             }
             given_up
                 .extend(vouched.into_iter().flat_map(|it| it.silent).filter(|&node| is_silent(node, env)));

@@ -126,5 +126,9 @@ fn a_copy_that_can_take_no_entries_does_not_acknowledge_at_every_offer() {
         |_| bodies(rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice.clone()))]));
     let answers = Vec::from_iter((0..10).flat_map(offer));
     assert_eq!(answers.iter().filter(|it| matches!(it, Body::Raft(RaftMessage::Busy))).count(), 10);
-    assert_eq!(answers.iter().filter(|it| matches!(it, Body::Raft(RaftMessage::Appended(_)))).count(), 1);
+    let acknowledges = |it: &&Body| match it {
+        Body::Matched(matched) => matched.appended.is_some(),
+        other => matches!(other, Body::Raft(RaftMessage::Appended(_))),
+    };
+    assert_eq!(answers.iter().filter(acknowledges).count(), 1, "{answers:?}");
 }

@@ -391,9 +391,15 @@ impl<C: Change> Raft<C> {
         // A note of an earlier term would not count. What has been passed stays passed.
         let is_timely = term == *own_term;
         let claim = &Claim { asked: claim.asked.filter(|_| is_timely), ..claim.clone() };
+        let relied_on = accounts.passed.at.index.max(accounts.asked);
         let Some(account) = accounts.of(from) else { return Link::default() };
         account.spoke_in = account.spoke_in.max(if claim.has_forgotten { 0 } else { term });
-        let noted = account.take_claim(claim, if is_timely { term } else { 0 }, is_current && is_timely, log);
+        let noted = account.take_claim(
+            claim,
+            if is_timely { term } else { 0 },
+            is_current && is_timely,
+            (log, relied_on),
+        );
         // One that has yet to meet this copy may have lost its disk, and so not know what it has passed.
         if !claim.has_forgotten && log.term_at(account.promised).is_none_or(|promised_in| promised_in < term)
         {
@@ -489,6 +495,17 @@ impl<C: Change> Raft<C> {
         for account in &mut accounts.others {
             let lacked = account.debt.as_ref().map(|debt| debt.link).filter(|link| !log.includes(link));
             account.waived = lacked.map(Box::new).or(account.waived.take());
+        }
+    }
+
+    /// A liar can leave two restarted copies with different tails, either of which may have been answered. Once it is
+    /// revoked, operators can let the better log stand. The owner keeps what this copy then drops.
+    pub fn give_up_tail(&mut self, env: &dyn Environment) {
+        let is_given_up = |it: &Account| env.is_out(it.seat.node) && !env.deposits_for(it.seat.node);
+        if !self.recovery.is_done() && self.state.accounts.others.iter().any(is_given_up) {
+            for account in &mut self.state.accounts.others {
+                (account.doubt, account.promised, account.entrusted) = (0, 0, None);
+            }
         }
     }
 }

@@ -126,7 +126,7 @@ fn a_move_keeps_one_history_beside_a_liar() {
 #[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
 fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
-    outcome(Cast::Move, 8_589_934_697, &range::plan(8_589_934_697), false).unwrap();
+    outcome(Cast::Move, 8_589_934_978, &range::plan(8_589_934_978), false).unwrap();
 }
 
 #[test]

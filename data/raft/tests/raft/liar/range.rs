@@ -16,6 +16,7 @@ use crate::describe;
 use crate::member::{Disk, Envelope, Member, first_shape, move_order, seat};
 
 pub const STUCK: &str = "the range commits nothing once the liar is revoked";
+pub const FOR_GOOD: &str = "whatever operators sign,";
 
 const STRETCHES: usize = 8;
 const STRETCH_EVENTS: usize = 50;
@@ -706,7 +707,20 @@ impl Range {
             self.has_left_out
                 && logs.any(|end| !self.tree.extends(end, commit) && !self.tree.extends(commit, end))
         };
-        if self.has_misled || self.copies.iter().any(is_misled) { Ok(()) } else { Err(STUCK.into()) }
+        if self.has_misled || self.copies.iter().any(is_misled) {
+            return Ok(());
+        }
+        Err(if self.vouch() { STUCK.into() } else { format!("{FOR_GOOD} {STUCK}") })
+    }
+
+    /// Returns whether the range then commits. Operators may give up answered writes by that.
+    fn vouch(&mut self) -> bool {
+        self.trace(|| "operators vouch".into());
+        let commit = |it: &Self| (0..it.copies.len()).map(|at| it.raft(at).commit()).max();
+        let before = commit(self);
+        (0..self.copies.len()).for_each(|at| self.drive(at, |raft, env, _| raft.give_up_tail(env)));
+        self.run_fairly(PATIENCE_MS, false);
+        commit(self) > before
     }
 }
 
