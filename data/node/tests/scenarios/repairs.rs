@@ -389,6 +389,12 @@ fn a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_dat
     cluster.lose(is_consent);
     cluster.crash(lost);
     cluster.run_until("it had its image", |it| it.copy(learner, FIRST).is_some_and(|copy| copy.ready));
+    // A learner gets ahead of a voter only once operators have given up the one that is out.
+    cluster.amend(|charter| {
+        let member = &mut charter.members[usize::from(lost.0)];
+        member.former_keys.push(member.key);
+        member.key = member.key.voided();
+    });
     cluster.run(1_000);
     cluster.lose(move |sent| {
         is_consent(sent)

@@ -393,6 +393,9 @@ impl<C: Change> Raft<C> {
         let claim = &Claim { asked: claim.asked.filter(|_| is_timely), ..claim.clone() };
         let relied_on = accounts.passed.at.index.max(accounts.asked);
         let Some(account) = accounts.of(from) else { return Link::default() };
+        let earlier = account.earlier_claim().into_iter().chain(account.entrusted.as_deref().copied());
+        let relied_on =
+            earlier.filter(|it| log.holds_link(it)).fold(relied_on, |most, it| most.max(it.at.index));
         account.spoke_in = account.spoke_in.max(if claim.has_forgotten { 0 } else { term });
         let noted = account.take_claim(
             claim,
@@ -502,7 +505,13 @@ impl<C: Change> Raft<C> {
     /// revoked, operators can let the better log stand. The owner keeps what this copy then drops.
     pub fn give_up_tail(&mut self, env: &dyn Environment) {
         let is_given_up = |it: &Account| env.is_out(it.seat.node) && !env.deposits_for(it.seat.node);
-        if !self.recovery.is_done() && self.state.accounts.others.iter().any(is_given_up) {
+        let State { accounts, log, .. } = &self.state;
+        let is_better = |it: &Account| {
+            let links = it.entrusted.as_deref().zip(it.debt.as_deref().filter(|_| it.lacked(log).is_some()));
+            links.is_some_and(|(own, debt)| (own.at, own.hash.0) < (debt.link.at, debt.link.hash.0))
+        };
+        let is_worse = !self.recovery.is_done() || accounts.others.iter().any(is_better);
+        if is_worse && accounts.others.iter().any(is_given_up) {
             for account in &mut self.state.accounts.others {
                 (account.doubt, account.promised, account.entrusted) = (0, 0, None);
             }
