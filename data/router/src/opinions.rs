@@ -14,7 +14,7 @@ use countersign_types::{Millis, Now, ProcessId};
 
 use crate::Router;
 use crate::leases::Cover;
-use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
+use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, MAX_STRETCH_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
 use crate::table::Stage;
 use crate::tally::{Agreement, Count};
 
@@ -138,14 +138,13 @@ impl Router {
             let begun_ms = pending.tally.begun_ms.unwrap_or(now.steady_ms);
             let lessor = pending.tally.awaited_lease.filter(|&node| self.leases.is_coming(node, begun_ms));
             let timeout_ms = |node: ProcessId| self.links[node].timeout_ms(OPINION_MS).min(MAX_OPINION_MS);
-            let mut wait_ms = timeout_ms(leader).max(lessor.map_or(0, timeout_ms));
-            // Beside a voter that is down, the log would wait for the same follower, and twice as long.
-            let (members, _) = self.leaders.members(self.chain.map(), pending.range);
-            if members.iter().any(|&node| self.links[node].down) {
-                let needed = pending.tally.silent().filter(|&node| !self.links[node].down);
-                wait_ms =
-                    needed.map(|node| self.links[node].timeout_ms(OPINION_MS)).fold(wait_ms, Millis::max);
-            }
+            // With one of three voters down, the log would wait for the same follower, and twice as long.
+            let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
+            let is_needed = voters == 3
+                && members.iter().any(|&node| self.links[node].down)
+                && pending.tally.silent().any(|node| !self.links[node].down);
+            let wait_ms =
+                if is_needed { MAX_STRETCH_MS } else { timeout_ms(leader).max(lessor.map_or(0, timeout_ms)) };
             if pending.stage == Stage::Sent(leader) && now.steady_ms < pending.sent_ms + wait_ms {
                 self.claimed.push_back((now.steady_ms, number));
                 continue;

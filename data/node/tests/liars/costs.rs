@@ -115,6 +115,7 @@ fn a_new_term_can_open_behind_entries_that_fill_the_leaders_share() {
 fn a_copy_that_can_take_no_entries_does_not_acknowledge_at_every_offer() {
     let mut rig = Rig::with_data();
     rig.offer(1, &Action::Open, 1);
+    tick(&mut rig);
     let slice = Slice {
         after: Position { term: 1, index: 1 << 40 },
         entries: Vec::new().into(),

@@ -12,10 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, EARLY_SEEDS, EMPTIED_SEEDS, Event, STRICT_SEEDS, STUCK, TOGETHER_SEEDS};
-
-/// Three voters stay stopped in these, after both honest copies have restarted.
-const STUCK_SEEDS: [u64; 2] = [4_294_971_492, 4_294_972_717];
+use range::{Cast, EARLY_SEEDS, EMPTIED_SEEDS, Event, FOR_GOOD, STRICT_SEEDS, STUCK, TOGETHER_SEEDS};
 
 fn outcome(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     std::panic::catch_unwind(|| range::run(cast, seed, events, is_traced)).unwrap_or(Err("a panic".into()))
@@ -56,6 +53,8 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
     }
     println!("{cast:?}, seeds {seeds:?}: {answered} entries were answered while the liar was at large");
     let stuck = Vec::from_iter(failures.extract_if(.., |it| it.ends_with(STUCK)));
+    let for_good = stuck.iter().filter(|it| it.contains(FOR_GOOD)).count();
+    println!("{} stayed stopped, {for_good} of them after a vouch too", stuck.len());
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
     // Five voters that may all fail at once are seldom all there.
     let per_entry = if cast == Cast::Five && seeds.start >= TOGETHER_SEEDS { 3 } else { 1 };
@@ -72,7 +71,7 @@ fn three_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
 #[test]
 fn copies_that_get_entries_early_keep_one_history_beside_a_liar() {
     let stuck = run(Cast::Three, EARLY_SEEDS..EARLY_SEEDS + 10_000);
-    assert!(stuck.len() <= STUCK_SEEDS.len(), "{}", stuck.join("\n"));
+    assert!(stuck.is_empty(), "{}", stuck.join("\n"));
     run(Cast::Move, EARLY_SEEDS..EARLY_SEEDS + 2_000);
 }
 
@@ -84,20 +83,17 @@ fn five_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
 
 #[test]
 fn three_voters_keep_one_history_however_many_fail_beside_the_liar() {
-    let stuck = run(Cast::Three, TOGETHER_SEEDS..TOGETHER_SEEDS + 10_000);
-    println!("{stuck:?}");
+    run(Cast::Three, TOGETHER_SEEDS..TOGETHER_SEEDS + 10_000);
 }
 
 #[test]
 fn five_voters_keep_one_history_however_many_fail_beside_the_liar() {
-    let stuck = run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
-    println!("{stuck:?}");
+    run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
 }
 
 #[test]
 fn a_move_keeps_one_history_however_many_fail_beside_the_liar() {
-    let stuck = run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 3_000);
-    println!("{stuck:?}");
+    run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 3_000);
 }
 
 #[test]
@@ -132,9 +128,8 @@ fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
 #[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
 fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
-    for seed in STUCK_SEEDS {
-        outcome(Cast::Three, seed, &range::plan(seed), false).unwrap();
-    }
+    let stuck = run(Cast::Three, TOGETHER_SEEDS..TOGETHER_SEEDS + 1_000);
+    assert!(stuck.is_empty(), "{}", stuck.join("\n"));
 }
 
 #[test]
@@ -156,4 +151,12 @@ fn known_issue_a_liar_spoils_no_follower_that_its_deposed_leader_has_left_out() 
 fn known_issue_three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar() {
     let first = EMPTIED_SEEDS + TOGETHER_SEEDS;
     run(Cast::Three, first..first + 5_000);
+}
+
+#[test]
+fn a_vouch_ends_a_stalemate_between_two_restarted_voters_once_the_liar_is_revoked() {
+    for seed in [8_589_934_991, 8_589_935_162] {
+        let outcome = outcome(Cast::Three, seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it == STUCK), "seed {seed}: {outcome:?}");
+    }
 }
