@@ -30,14 +30,29 @@ It failed 26 scenarios, and 8 of 15,000 seeds of Raft beside a liar with any num
 | A copy that had been cut off took a later term's deposit for a fork | It enters that term |
 | After two lost disks, the laggard's deposits needed a second vouch | Writing the disks off gives those up too |
 
-**Wrong guesses.** We blamed the slow voter's failures on grants too short for its leases, and made them last longer for slow nodes. Its reads took the log anyway, so that was taken out.
-We had kept early promises for their speed, and found three holes in them before we gave them up. A leader cannot count one at all, since one crash of both followers would then stop an honest range.
+## What its test had hidden
+
+Raft's test of a liar never delivered a deposit, so no copy in it went on alone, and it passed. We noticed only because five voters answered too few entries for its floor, which we had first lowered. With deposits delivered, 14 of 23,000 seeds broke a promise.
+
+| Fault | Cure |
+|---|---|
+| A restarted copy forgot its deposit if its log had since dropped that very entry, and with it the earlier ones that it had passed | It claims what its log still has before that |
+| A copy that applied entries on a deposit, without passing, never claimed them | It claims them as it would after a note |
+| The peer refused a deposited entry as if it were a request for a note, or an older answer lowered the debt | A deposit is claimed in the form that cannot be refused, and no earlier word lowers it |
+| A learner beside voters that were out applied a liar's history, and gave a voter an image of it | A learner beside a voter that is out applies only what two voters have passed, until operators give that voter up |
+
+We first let a later term's deposit replace an earlier one. That lost a write, since a restarted copy's deposit may be for less than it has passed.
+
+**A slow voter.** Beside a lost voter, one whose round trips took a second failed reads for good: through the log they took three of those. It took three changes to let them go without the log, and neither of the first two helped by itself. A slow node asks for a longer grant, so that a lease can rest on it. A router waits 1.5 s for the last follower's opinion. And it does not give up on the leader meanwhile.
+
+**A wrong guess.** We had kept early promises for their speed, and found three holes in them before we gave them up. A leader cannot count one at all, since one crash of both followers would then stop an honest range.
 
 ## Cost
 
 - Each write beside a node that is out waits for a sync and a round trip to the approvers, at the leader and at the follower.
 - A write waits for the slower follower's sync, for up to 10 ms, and then for its note. Both other copies ask for that note, where only the leader did.
-- Beside a lost voter, one whose round trips take a second fails some requests for good. At 800 ms none fails.
+- An approver grants nothing for 2.5 s after a restart.
+- A new copy beside a voter that is out asks two voters before it applies anything.
 - A failover with two approvers down waits 700 ms for a router to miss them.
 - A leader that crashes with an unsent entry may have passed it, for all that it knows. If a second voter fails before it has deposited an entry of the next term, the range waits for that voter or for operators.
 - After `draft vouch` for a disk that is in fact old, the range waits for a second vouch, where it used to drop writes.

@@ -7,7 +7,7 @@ use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
 use crate::leaders::candidates;
-use crate::limits::{MAX_HOPS, RESEND, REST_MS};
+use crate::limits::{MAX_HOPS, MAX_STRETCH_MS, RESEND, REST_MS};
 use crate::offers::Welcome;
 use crate::queue::Size;
 use crate::table::{Pending, Stage};
@@ -182,8 +182,11 @@ impl Router {
         match pending.stage {
             Stage::Sent(node) if !expired => {
                 let timeouts = pending.trouble().timeouts;
-                let resend_at =
-                    pending.sent_ms + self.links[node].timeout_ms(RESEND.wait_ms(timeouts.into()));
+                // A leader that has answered is not the one that is late.
+                let has_answered = pending.awaits_opinions && pending.tally.claimant() == Some(node);
+                let timeout_ms = self.links[node].timeout_ms(RESEND.wait_ms(timeouts.into()));
+                let resend_at = pending.sent_ms
+                    + timeout_ms.max(if has_answered { MAX_STRETCH_MS + RESEND.first_ms } else { 0 });
                 if now.steady_ms < resend_at {
                     let wait_ms = RESEND.first_ms.min(resend_at - now.steady_ms);
                     return self.table.enter(number, Stage::Sent(node), now.steady_ms, wait_ms);

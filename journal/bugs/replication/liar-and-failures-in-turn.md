@@ -8,4 +8,4 @@
 
 **Fix.** [Deposits](../../decisions/deposits.md), which has the cost and what is left.
 
-**Tests.** `in_turn.rs`, `a_lying_leader_spoils_no_copy_that_is_cut_off_from_its_peer_and_from_approvers`, and Raft's `a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost`. Each failed before.
+**Tests.** `in_turn.rs`, `a_lying_leader_spoils_no_copy_that_is_cut_off_from_its_peer_and_from_approvers`, and Raft's `a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost`. Each failed before. A liar can still spoil a follower that its deposed leader has left out, since a leader promises its followers nothing: `known_issue_a_liar_spoils_no_follower_that_its_deposed_leader_has_left_out`.

@@ -14,6 +14,6 @@ That takes a liar, a move and a failed link between two honest nodes, so it is n
 | The third voter notes nothing that conflicts with its debts | It cannot tell, while its log is empty |
 | A learner's manifest counts for nothing | Two voters that need images would wait for operators |
 
-That left a voter that approvers have lost. A learner now makes [deposits](../../decisions/deposits.md) for it as a voter does.
+That left a voter that approvers have lost. [Deposits](../../decisions/deposits.md) did not close it, since voters make none for a learner. So a learner now does without a voter only once operators have given that up. The test is `a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost`.
 
 **Test.** Those two seeds, and the planted bug `learner-goes-on-alone`.

@@ -48,3 +48,24 @@ Operators then emptied the liar's disk, and ran the honest program under the sam
 
 We did not let operators' word end an entrusted note. The same picture arises if the *third* copy lies, and the follower holds the only copy of an acknowledged write. Telling the two apart needs proof that the node's disk is newer than the note.
 `known_issue_a_range_goes_on_at_operators_word_once_its_liar_is_emptied` stages it.
+
+## After deposits
+
+Failures together used to lose writes, and now mostly end here. Two restarted copies each doubt a different tail, and each has noted the other's. At most one was answered, and neither copy knows which.
+
+| Change | Why |
+|---|---|
+| A doubt ends when the other copy shows, by hash, that it has passed another entry there | Positions alone showed that only of a shorter log |
+| A copy refuses to note an entry in the place of one that it has itself claimed, whatever the term | The note kept the asker's doubt alive |
+| A deposit is void once its peer is back, and is ignored once its maker has spoken in a later term | An unused one became a debt |
+| After a revocation, a vouch has the copy with the worse tail give it up | There was no way out. That tail may have been answered, so it is kept and reported |
+
+| Runs | Stopped after the revocation | After a vouch too |
+|---|---|---|
+| Three voters, one failure at a time | 2 of 20,000 | 1 |
+| Three voters, any failures | 74 of 10,000 | 20 |
+| Five voters, any failures | 6 of 2,000 | 0 |
+| A move, one failure at a time | 18 of 5,000 | 4 |
+| A move, any failures | 24 of 3,000 | 7 |
+
+**Not built.** A copy could know what it had passed, if it recorded that when it first lacked a debt, and passed nothing more until that record's removal was synced. That would end most of these with no operator.
