@@ -100,6 +100,14 @@ fn a_node_that_forks_and_lies_in_votes_loses_no_write_while_another_fails() {
 }
 
 #[test]
+fn nor_while_the_others_fail_together_and_are_cut_off() {
+    let total = run_all(Mode::Partings, 1_000..1_008);
+    for what in ["cuts beside a liar", "faults beside a liar", "lie: twins", "lie: empty deposit"] {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+}
+
+#[test]
 fn ranges_serve_in_time_through_outages_with_no_operator() {
     let total = run_all(Mode::Outages, 0..30);
     let restarts =
