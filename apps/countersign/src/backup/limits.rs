@@ -78,3 +78,5 @@ pub const REPLAYS_PER_LOAD: usize = 4;
 /// A standby tells all its ranges how far it is this often, but no more than a thousand of them a second.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(2);
 pub const SWEEP_PER_RANGE: Duration = Duration::from_millis(1);
+/// A follower takes the ranges back from an undecided promotion that has changed none for this long, and twice that the next time.
+pub const PROMOTION_STILL_FOR: Duration = Duration::from_secs(10);

@@ -141,14 +141,19 @@ impl Command {
             .find(|it| it.selection.is_everything());
         let closure = closure
             .context("this cluster is no standby: it has been promoted, or `restore --standby` never ran")?;
-        let mut standby = Standby { args, archive, closure, run: None, ranges: Vec::new() };
+        let mut standby =
+            Standby { args, archive, closure, run: None, ranges: Vec::new(), patience: PROMOTION_STILL_FOR };
         loop {
             let ended = match &self {
                 Self::Follow(_) => standby.follow().await,
                 Self::Promote { after, until, allowed, .. } => standby.promote(*after, *until, allowed).await,
             };
             match ended {
-                Err(error) if error.is::<Astray>() => tokio::time::sleep(REST).await,
+                Err(error) if error.is::<Astray>() => {
+                    // A follower's late step must not match the stages that it sets from now on.
+                    standby.run = standby.run.map(|it| it.saturating_add(1));
+                    tokio::time::sleep(REST).await
+                }
                 Err(error) if error.is::<Displaced>() && matches!(self, Self::Follow(_)) => {
                     if !standby.await_promotion().await? {
                         note(error);
@@ -169,6 +174,8 @@ struct Standby<'a> {
     run: Option<u64>,
     /// All the keys, each span within one range.
     ranges: Vec<Staged>,
+    /// How long a follower waits for a promotion that changes no stage.
+    patience: Duration,
 }
 
 impl Standby<'_> {
@@ -176,23 +183,45 @@ impl Standby<'_> {
         self.ranges.iter().filter_map(|(_, stage)| stage.followed())
     }
 
-    /// Waits while a promotion has any of the ranges, and says whether one had that has failed and handed them back.
+    /// Waits while a promotion has any of the ranges, and says whether one had that has failed or stopped undecided.
     async fn await_promotion(&mut self) -> Result<bool> {
-        let mut has_waited = false;
+        let (mut has_waited, mut changed) = (false, Instant::now());
         loop {
             let head = self.closure.stage().await?.and_then(Stage::followed);
-            let closed = self.closure.look_at(&Span::default()).await?;
-            if head.is_none()
-                || closed.iter().filter_map(|it| it.stage.followed()).all(|it| it.run < PROMOTING)
-            {
+            let mut ranges = following(&self.closure.look_at(&Span::default()).await?);
+            ranges.sort_by(|(one, _), (other, _)| one.start.cmp(&other.start));
+            if std::mem::replace(&mut self.ranges, ranges) != self.ranges {
+                changed = Instant::now();
+            }
+            if head.is_none() || self.stages().all(|it| it.run < PROMOTING) {
                 self.run = None;
                 return Ok(head.is_some_and(|it| has_waited || it.run == 0));
             }
             if !std::mem::replace(&mut has_waited, true) {
-                note("a promotion has taken this cluster over; if that was interrupted, run it again");
+                note("a promotion has taken this cluster over; following goes on if that stops undecided");
             }
-            tokio::time::sleep(REST.max(SWEEP_PER_RANGE * closed.len() as u32)).await;
+            if changed.elapsed() > self.patience {
+                // One that is only slow takes the ranges again, and must get through in the end.
+                self.patience *= 2;
+                self.hand_back(|run| run >= PROMOTING)
+                    .await
+                    .or_else(|it| it.downcast::<Astray>().map(drop))?;
+            }
+            tokio::time::sleep(REST.max(SWEEP_PER_RANGE * self.ranges.len() as u32)).await;
         }
+    }
+
+    /// Lets followers have the ranges of these runs. The head goes first, after which none of them can decide.
+    async fn hand_back(&mut self, is_over: impl Fn(u64) -> bool) -> Result<()> {
+        let has_head = self.ranges.iter().any(|(span, _)| span.start.is_empty());
+        ensure!(has_head, Astray);
+        for is_head in [true, false] {
+            let target = |span: &Span, it: Followed| {
+                (span.start.is_empty() == is_head && is_over(it.run)).then_some(Followed { run: 0, ..it })
+            };
+            self.step(&Fold::default(), target).await?;
+        }
+        Ok(())
     }
 
     async fn follow(&mut self) -> Result<()> {
@@ -340,9 +369,7 @@ impl Standby<'_> {
                 Err(error) => {
                     // Followers can then go on.
                     let run = self.run.filter(|_| !error.is::<Astray>());
-                    let hand_back =
-                        |_: &Span, it: Followed| (Some(it.run) == run).then_some(Followed { run: 0, ..it });
-                    _ = self.step(&Fold::default(), hand_back).await;
+                    _ = self.hand_back(|it| Some(it) == run).await;
                     return Err(error);
                 }
             },

@@ -102,11 +102,21 @@ fn a_standby_balances_after_its_primary_is_lost_and_takes_each_missing_payment_o
 
 #[test]
 fn a_planned_switch_loses_nothing_though_a_follower_left_the_ranges_at_different_beats() {
+    switch_after_writes_to_one_range("{a}", "{b}");
+}
+
+/// The first range notes each beat that is begun, so only the other can be several behind.
+#[test]
+fn nor_is_anything_added_twice_if_a_follower_left_the_ranges_at_different_beats_with_the_first_ahead() {
+    switch_after_writes_to_one_range("!a", "!b");
+}
+
+fn switch_after_writes_to_one_range(to: &str, from: &str) {
     let source = cluster(2, &["--feeders=1"]);
     let ((standby, [feed, signer]), mut consumer) = (standby_of(&source), Consumer::new(&source));
     // These change only one of the standby's two ranges.
     for id in 0..2 {
-        call(&mut source.client(), &format!("ONCE {id} ATOMIC ADD {{a}} 5 ADD {{b}} -5"));
+        call(&mut source.client(), &format!("ONCE {id} ATOMIC ADD {to} 5 ADD {from} -5"));
         consumer.catch_up();
     }
     let bucket = Bucket::default();
@@ -279,4 +289,22 @@ fn known_issue_the_first_cluster_takes_writes_after_a_promotion() {
     standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap();
     let takes = [&source, &standby].map(|it| call(&mut it.client(), "SET {ann} 1") == Reply::ok());
     assert_eq!(takes, [false, true], "both clusters take writes");
+}
+
+#[test]
+fn a_follower_goes_on_after_a_promotion_that_died_undecided() {
+    let source = cluster(1, &["--feeders=1"]);
+    let (standby, options) = standby_of(&source);
+    let stages = Stages::of(&standby);
+    let restore = stages.unfinished();
+    for start in ["", "~"] {
+        let span = Span { start: start.into(), end: Some(format!("{start}1").into()) };
+        let stage = stages.advance(&restore, &span, &[], None)[0].stage;
+        let taken = countersign_types::restore::Followed { run: 1 << 63, ..stage.followed().unwrap() };
+        stages.advance(&restore, &span, &[Some(stage)], Some(Stage::Following(taken)));
+    }
+    call(&mut source.client(), "INCR {bob}");
+    let _follower = follow(&standby, &options);
+    standby.ask::<Value>(&["standby", "promote", &options[0], &options[1]]).unwrap();
+    assert_eq!(listing(&standby), listing(&source));
 }
