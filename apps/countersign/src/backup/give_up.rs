@@ -34,17 +34,18 @@ pub async fn run(cluster: &Cluster, selection: &Selection, allowed: &Allowed, js
         let keys = SpanText::from(&closure.selection.target());
         let mut result = serde_json::json!({ "keys": keys });
         let whole = |words: &str| format!("the restore of the keys {keys} was {words}");
+        let ids = if closure.selection.under.is_empty() { "have no ONCE ids" } else { "keep their ONCE ids" };
         let (outcome, words) =
             match closure.give_up().await.context("some keys are still closed; run this again")? {
                 Ending::Unchanged => ("unchanged", whole("given up before it had changed anything")),
                 Ending::Finished => ("restored", whole("already written whole, so it was finished instead")),
-                Ending::Erased => ("erased", whole("given up; those keys are empty, and have no ONCE ids")),
+                Ending::Erased => ("erased", whole(&format!("given up; those keys are empty, and {ids}"))),
                 Ending::Remains { erased } => {
                     result["erased"] =
                         serde_json::json!(erased.iter().map(SpanText::from).collect::<Vec<_>>());
                     let erased = match &erased[..] {
                         [] => "nothing was erased".to_owned(),
-                        spans => format!("the keys {} are empty, and have no ONCE ids", spell(spans)),
+                        spans => format!("the keys {} are empty, and {ids}", spell(spans)),
                     };
                     let rest = "its other keys are served as they were, with whatever it wrote there";
                     ("remains", format!("only part of a restore was still closed: {erased}; {rest}"))
