@@ -151,7 +151,7 @@ impl Leader {
         self.followers.iter_mut().find(|progress| progress.seat == seat)
     }
 
-    fn matched(&self, node: ProcessId) -> Index {
+    pub fn matched(&self, node: ProcessId) -> Index {
         self.follower(node).map_or(0, |progress| progress.matched)
     }
 

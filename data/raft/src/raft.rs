@@ -280,6 +280,11 @@ impl<C: Change> Raft<C> {
         self.follower_holds(node, self.state.commit.index.saturating_sub(KEEPS_UP_ENTRIES))
     }
 
+    /// The last entry that a ready follower is known to hold.
+    pub fn follower_end(&self, node: ProcessId) -> Option<Index> {
+        self.leader().filter(|leader| leader.holds(node, 0)).map(|leader| leader.matched(node))
+    }
+
     pub fn follower_holds(&self, node: ProcessId, index: Index) -> bool {
         self.leader().is_some_and(|leader| leader.holds(node, index))
     }

@@ -24,6 +24,7 @@ mod recent;
 pub mod shed;
 pub mod stamps;
 pub mod state;
+mod straggler;
 mod tags;
 pub mod tail;
 pub mod watch;

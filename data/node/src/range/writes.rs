@@ -20,6 +20,7 @@ use super::evaluate;
 use super::payload;
 use super::stamps::{self, Fed, Taped};
 use super::state::State;
+use super::straggler::Straggler;
 use super::watch::{self, Watched};
 use crate::action::Actions;
 use crate::env::Env;
@@ -45,6 +46,7 @@ pub struct Writes {
     written_at: SmallVec<[Index; KEY_GROUPS]>,
     /// The entry before a purge whose keys the followers must list.
     awaited: Option<Index>,
+    straggler: Straggler,
 }
 
 fn group(key: &[u8], groups: usize) -> usize {
@@ -92,7 +94,12 @@ impl Writes {
     /// For a copy that has just been elected.
     pub fn new(copy: &State) -> Self {
         let opening = copy.raft.log().last().index;
-        Self { answers: Answers::new(opening), written_at: [opening; KEY_GROUPS].into(), awaited: None }
+        Self {
+            answers: Answers::new(opening),
+            written_at: [opening; KEY_GROUPS].into(),
+            awaited: None,
+            straggler: Straggler::default(),
+        }
     }
 
     #[inline]
@@ -167,6 +174,10 @@ impl Writes {
         let keeps_much = || matches!(call.command, Command::Purge { .. }) && copy.summary.keeping.is_some();
         if is_disk_full && (keeps_much() || strains_full_disks(&call.command, store)) {
             return Ok(Attempt::Answered(Outcome::DiskFull));
+        }
+        let is_small = || self.answers.bytes + memory::entry_weight(bytes, 0) <= LEAST_RANGE_BYTES;
+        if is_disk_full && !copy.has_room(env) && !is_small() && self.straggler.holds_back(copy, env) {
+            return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         // A write that waits for a lock stays unsealed, so that its router can still say that nothing was written.
         if call.is_offer() {

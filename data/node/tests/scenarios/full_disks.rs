@@ -280,3 +280,21 @@ fn a_full_voter_does_not_take_all_that_it_has_missed_when_a_second_disk_fills() 
     purge_from(&mut cluster, 0);
     cluster.run_until("it had room", |it| !is_full(it, small));
 }
+
+#[test]
+fn large_deletes_wait_for_a_full_follower_that_is_slow_but_not_for_one_that_has_stopped() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.log_bytes = 8 << 20;
+    cluster.voters().into_iter().for_each(|node| cluster.restart(node));
+    cluster.settle();
+    let voters @ [.., slow] = cluster.voters();
+    send_large_deletes(&mut cluster, &voters);
+    (cluster.slow_checkpoints, cluster.slow_logs) = (Default::default(), [slow].into());
+    cluster.run(500);
+    let mut answered = 0;
+    while cluster.poll_result(0).is_some() {
+        answered += 1;
+    }
+    assert!(answered < LARGE_DELETES / 2, "{answered} have left it behind");
+    (answered..LARGE_DELETES).for_each(|_| assert!(cluster.await_result(0).is_ok()));
+}
