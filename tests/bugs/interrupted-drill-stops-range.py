@@ -11,7 +11,6 @@ import os
 import signal
 import subprocess
 import time
-from typing import Any
 from pathlib import Path
 
 from kit import BIN, Cluster, isolate, now, until, verdict
