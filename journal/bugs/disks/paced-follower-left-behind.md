@@ -1,11 +1,13 @@
 # A follower with far less room falls behind large deletes, and cannot catch up
 
-**Found by** the independent test of [the pace of deletes on a full disk](many-deletes-outrun-merges.md), which caused it. Open.
+**Found by** the independent test of [the pace of deletes on a full disk](many-deletes-outrun-merges.md), which caused it.
 
 **How it shows.** Three nearly full disks have 33, 33 and 10 MiB free. After 20 s of large deletes that free nothing, a roomier voter is killed, and the range stops, reads too. Nothing is lost.
 
 **Cause.** Each node logs by its own free space. The other two go on at their pace, the follower falls behind what they keep, and it has no room for an image.
 
-**Why the fix stays.** Without it such a load could stop the range with no failure at all. A leader would have to go by its fullest follower's room, which no message carries.
+**Fix.** We had thought that a leader would need its fullest follower's room, which no message carries. Its lag is enough. While most disks are full, a leader refuses deletes as overloaded if a voter that still takes entries lacks 256 KiB of committed ones. Small deletes still pass, and a voter that takes none for 2 s is left behind as before.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `large_deletes_wait_for_a_full_follower_that_is_slow_but_not_for_one_that_has_stopped`, and the script of this name, which held in 2 runs of 2.
+
+**Cost.** In that script the range took 498 and 666 deletes, where it had taken 1,999. A liar that acknowledges slowly can slow large deletes on full disks.
