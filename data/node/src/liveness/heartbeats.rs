@@ -68,13 +68,13 @@ fn ping(node: ProcessId, env: &Env, out: &mut Outbox) {
     }
 }
 
-/// Whether it misses half of the live nodes, and more than the loss of one site or rack would explain.
+/// Whether it misses most of the live nodes, and more than the loss of one site or rack would explain.
 fn is_outnumbered(env: &Env) -> bool {
     let charter = env.chain.charter();
     let live = || charter.with_role(Role::Node).filter(|&node| env.peers.hears(node) || !env.is_dead(node));
     let missed = || live().filter(|&node| !env.peers.hears(node));
     let place = |node| charter.site(node).or(charter.member(node).map(|it| &it.rack[..]));
-    2 * missed().count() >= live().count() && missed().map(place).min() != missed().map(place).max()
+    2 * missed().count() > live().count() && missed().map(place).min() != missed().map(place).max()
 }
 
 fn note_word(from: ProcessId, mut word: Word, is_healthy: bool, env: &mut Env, out: &mut Outbox) {
