@@ -34,7 +34,7 @@ with CutCluster(nodes=6, racks=6, sites=3) as c:
     for _ in range(4):
         threading.Thread(target=write, daemon=True).start()
     # The site's nodes share no range, and may ping each other only after a first outage.
-    for attempt in range(1, 4):
+    for attempt in range(1, 4):  # noqa: B007
         time.sleep(7)
         assert not failing(c, "GET")
         c.cut(*itertools.product(lost, rest))

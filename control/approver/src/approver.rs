@@ -97,7 +97,7 @@ impl Approver {
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
             starts,
-            claims: Register::new(seed, chain.head().height == 0, now.steady_ms),
+            claims: Register::open(seed, chain.head().height == 0, chain.files(), now.steady_ms),
             depot: Depot::open(seed, chain.files()),
             alerts,
             chain,
@@ -165,6 +165,7 @@ impl Approver {
             }
             (Role::Node, Message::Health(HealthMessage::Claims(mut claims))) => {
                 claims.peers.retain(|&peer, _| chain.charter().member(peer).is_some());
+                claims.lasts_ms = self.claims.allow(claims.lasts_ms, chain.files(), now.steady_ms);
                 out.send_any(from, self.claims.note(from.id, claims, &self.depot, now.steady_ms));
             }
             (Role::Node, Message::Health(HealthMessage::AskRivals)) => {
@@ -431,6 +432,7 @@ impl Approver {
                 .for_each(|(reporter, entry)| self.pool.add(now.steady_ms, reporter, entry));
         }
         self.watch.save_if_due(now, chain.files());
+        self.claims.review_mark(chain.files(), now.steady_ms);
         if let Some((name, parcels)) = self.depot.review(now.steady_ms, chain.map()) {
             chain.files().replace_later(name, parcels);
         }

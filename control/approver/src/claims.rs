@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use countersign_types::disk::Files;
 use countersign_types::starts::StartId;
 use countersign_types::wire::health::{Claims, GRANT_MS, HealthMessage, MOST_GRANT_MS, Rivals};
 use countersign_types::{Millis, ProcessId};
@@ -13,6 +14,9 @@ use crate::depot::Depot;
 
 /// A late message of an earlier start must not take the place of the present one's.
 const STARTS_PER_NODE: usize = 2;
+/// It is not empty while a slow node may hold a long grant, and for this long after the last.
+const LONG_FILE: &str = "long-grants";
+const LONG_MARK_MS: Millis = 10_000;
 
 #[derive(Default)]
 struct Held {
@@ -27,22 +31,42 @@ pub struct Register {
     held: BTreeMap<(ProcessId, StartId), Held>,
     /// Until then a grant of its last start may hold.
     grants_from_ms: Millis,
+    /// Until then [`LONG_FILE`] has its mark.
+    long_until_ms: Option<Millis>,
     /// The nodes whose answers may have changed since they were told.
     pub untold: BTreeSet<ProcessId>,
 }
 
 impl Register {
     /// One that `is_new` has had no earlier start, or has lost its disk and so is the one approver that may fail.
-    pub fn new(life: StartId, is_new: bool, now_ms: Millis) -> Self {
-        let grants_from_ms = if is_new { 0 } else { now_ms + MOST_GRANT_MS };
-        Self { life, held: BTreeMap::new(), grants_from_ms, untold: BTreeSet::new() }
+    pub fn open(life: StartId, is_new: bool, files: &mut dyn Files, now_ms: Millis) -> Self {
+        let is_marked = !matches!(files.read(LONG_FILE).as_ref().map(Option::as_deref), Ok(None | Some([])));
+        let grants_from_ms =
+            if is_new { 0 } else { now_ms + if is_marked { MOST_GRANT_MS } else { GRANT_MS } };
+        let long_until_ms = is_marked.then_some(now_ms + MOST_GRANT_MS);
+        Self { life, held: BTreeMap::new(), grants_from_ms, long_until_ms, untold: BTreeSet::new() }
+    }
+
+    /// How long it may keep claims that ask for this. It allows more than is usual only once its next start would wait that out.
+    pub fn allow(&mut self, asked_ms: Millis, files: &mut dyn Files, now_ms: Millis) -> Millis {
+        if asked_ms <= GRANT_MS || (self.long_until_ms.is_none() && files.replace(LONG_FILE, &[1]).is_err()) {
+            return GRANT_MS;
+        }
+        self.long_until_ms = Some(now_ms + LONG_MARK_MS);
+        asked_ms.min(MOST_GRANT_MS)
+    }
+
+    pub fn review_mark(&mut self, files: &mut dyn Files, now_ms: Millis) {
+        if self.long_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
+            _ = files.replace(LONG_FILE, &[]);
+        }
     }
 
     /// Returns the answer.
     pub fn note(
         &mut self,
         node: ProcessId,
-        mut claims: Claims,
+        claims: Claims,
         depot: &Depot,
         now_ms: Millis,
     ) -> Option<HealthMessage> {
@@ -55,7 +79,6 @@ impl Register {
         let peers = before.peers.keys().chain(claims.peers.keys());
         self.untold.extend(peers.filter(|peer| before.peers.get(peer) != claims.peers.get(peer)));
         held.granted.retain(|peer| claims.peers.contains_key(peer));
-        claims.lasts_ms = claims.lasts_ms.clamp(GRANT_MS, MOST_GRANT_MS);
         held.until_ms = held.until_ms.max(now_ms + claims.lasts_ms);
         (held.at_ms, held.claims) = (now_ms, claims);
         if self.starts(node).count() > STARTS_PER_NODE {

@@ -229,3 +229,11 @@ fn a_node_that_restarts_goes_on_without_one_that_hears_only_approvers() {
     cluster.restart(restarting);
     assert_serves_within(&mut cluster, 7_000);
 }
+
+#[test]
+fn a_range_goes_on_without_a_node_that_fails_as_all_the_approvers_restart() {
+    let mut cluster = steady(3, 1);
+    cluster.with_role(Role::Approver).into_iter().for_each(|id| cluster.restart(id));
+    cluster.crash(cluster.voters()[0]);
+    assert_serves_within(&mut cluster, 2_000);
+}

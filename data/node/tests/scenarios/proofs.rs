@@ -446,3 +446,24 @@ fn a_false_disk_mark_is_reported_whatever_heartbeat_it_answers() {
     assert!(is_reported(true));
     assert!(is_reported(false), "the false mark was not reported");
 }
+
+/// No approver hears of the writes, so one vouch drops them.
+#[test]
+fn a_follower_that_had_committed_dropped_writes_beside_no_approver_is_refilled() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([restored, keeper, down], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.set("k", "before");
+    let others = [&approvers[..], &[down]].concat();
+    others.iter().for_each(|&id| cluster.crash(id));
+    let backup = cluster.disk(restored).image();
+    ["lost", "lost too", "lost as well"].into_iter().for_each(|value| cluster.set("k", value));
+    [keeper, restored].into_iter().for_each(|id| cluster.lose_power(id));
+    cluster.disk(restored).restore(&backup);
+    others.iter().for_each(|&id| cluster.start(id));
+    cluster.start_on_operators_word(restored);
+    cluster.write("after");
+    cluster.start(keeper);
+    cluster.settle();
+    cluster.run(1_000);
+    assert!(cluster.reported.contains(&Kind::WritesDropped));
+}
