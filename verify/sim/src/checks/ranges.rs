@@ -249,6 +249,10 @@ fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
                 && (before.span == after.span || after.span.end.as_ref() == Some(at))
         }
     });
+    if let Some((_, Order { task: Task::Resize { pair, .. }, .. })) = order {
+        let stays = |seat: &Seat| after.voters.contains(seat) || pair.contains(seat);
+        ensure!(before.voters.iter().all(stays), "R2: {before:?} lost a voter that its order does not name");
+    }
     ensure!(is_ordered, "R4: no certified order leads from {before:?} to {after:?}");
     Ok(())
 }
