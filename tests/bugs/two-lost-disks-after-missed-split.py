@@ -32,8 +32,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c
         shutil.rmtree(c.processes[name]["data_dir"])
     for name in ("n1", "n2", "n3"):
         c.start(name)
-    until(lambda: c.cli("status").stdout.count("WAITING") >= 2, 30, "the wait")
-    time.sleep(8)  # A vouch within 3 s works.
+    time.sleep(10)
     replies, vouches = [], 0
     while replies != [b"saved"] * 2 and vouches < 3 and not c.cli("draft", "vouch").returncode:
         c.enact("vouch")

@@ -138,7 +138,7 @@ pub fn note_losses(Executor { env, replicas, .. }: &mut Executor) {
             env.local.permit.losses.insert(range, Loss { source, since_ms });
             let detail = format!(
                 "most of its disks were emptied, damaged or put back, so {} may lack its last writes; its copy here \
-                 waits for `draft vouch`, or for `draft rebuild` if that node has missed a split, a merge or a move",
+                 waits for `draft vouch`",
                 env.chain.charter().name(source.node)
             );
             env.chain.report(env.clock, copy.report(Kind::RepairHeld, None, detail));

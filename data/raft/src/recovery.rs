@@ -166,10 +166,16 @@ impl Recovery {
         let memory = memory_of_quorum((state.me, own_memory), counted(), others.len() + 1);
         let is_written_off = memory == Memory::Lost && env.is_written_off(own.range);
         let is_known = memory == Memory::Kept || is_written_off;
+        // A range that went on from before its record could follow no order again. Only a rebuild changes both.
+        let has_version = || {
+            let recorded = env.recorded_voters(own.range).map_or(0, |(version, _)| version);
+            let is_new = |it: &Status| it.version >= recorded && (it.whole || it.last.index > 0);
+            is_new(&state.status(false)) || counted().any(|it| is_new(&it.status))
+        };
         let sources = counted().filter(|it| it.status.memory == Memory::Kept || it.status.last.index > 0);
         self.last_source = sources
             .max_by_key(|it| (it.status.whole, it.status.last, it.from))
-            .filter(|_| memory == Memory::Lost && !is_written_off && missing.is_empty())
+            .filter(|_| memory == Memory::Lost && !is_written_off && missing.is_empty() && has_version())
             .map(|it| it.from);
         if matches!(trust, Trust::Proved | Trust::Decided) && unaware.is_empty() && is_known {
             answers.retain(|answer| others.contains(&answer.from));

@@ -189,18 +189,19 @@ fn one_old_disk_does_not_make_a_sound_one_count_as_lost() {
 }
 
 /// The map has a split that no copy has any more.
-fn lose_a_split() -> (Cluster, [ProcessId; 3]) {
+fn lose_a_split(loss: Loss) -> (Cluster, [ProcessId; 3]) {
     let mut cluster = Cluster::new(5, 1);
     let voters @ [lost @ .., behind] = cluster.voters();
     cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
     ["k", "z"].into_iter().for_each(|key| cluster.write(key));
     cluster.run(1_500);
+    let backups = lost.map(|node| cluster.disk(node).image());
     cluster.stop(behind);
     let child = cluster.split("m");
     cluster.run_until("the map had it", |it| it.map().version(child).is_some());
-    for node in lost {
+    for (node, backup) in lost.into_iter().zip(&backups) {
         cluster.lose_power(node);
-        cluster.disk(node).wipe();
+        if loss == Loss::Emptied { cluster.disk(node).wipe() } else { cluster.disk(node).restore(backup) }
     }
     voters.into_iter().for_each(|node| cluster.start(node));
     cluster.run(10_000);
@@ -212,15 +213,19 @@ fn lose_a_split() -> (Cluster, [ProcessId; 3]) {
 #[test]
 #[should_panic(expected = "z cannot be written")]
 fn known_issue_a_vouch_brings_back_a_range_whose_last_copy_has_missed_a_split() {
-    lose_a_split().0.write("z");
+    lose_a_split(Loss::Emptied).0.write("z");
 }
 
 #[test]
-fn a_rebuild_does() {
-    let (mut cluster, [lost @ .., survivor]) = lose_a_split();
-    lost.into_iter().for_each(|node| cluster.crash(node));
-    cluster.amend(|charter| charter.limits.dead_after_ms = DEAD_AFTER_MS);
-    rebuild(&mut cluster, &lost, survivor);
-    cluster.settle();
-    ["k", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+fn such_a_range_does_not_go_on_behind_its_map_and_a_rebuild_brings_it_back() {
+    for loss in [Loss::Emptied, Loss::PutBack] {
+        let (mut cluster, [lost @ .., survivor]) = lose_a_split(loss);
+        assert_waits(&mut cluster);
+        assert_eq!(cluster.tickets(), []);
+        lost.into_iter().for_each(|node| cluster.crash(node));
+        cluster.amend(|charter| charter.limits.dead_after_ms = DEAD_AFTER_MS);
+        rebuild(&mut cluster, &lost, survivor);
+        cluster.settle();
+        ["k", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+    }
 }
