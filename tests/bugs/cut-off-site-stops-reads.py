@@ -43,4 +43,6 @@ with CutCluster(nodes=6, racks=6, sites=3) as c:
         if unread:
             break
         c.cut()
-    verdict(not unread, f"8 s into cut {attempt}, of {RANGES} ranges {unread} refuse reads and {unwritten} writes")
+    verdict(
+        not unread, f"8 s into cut {attempt}, of {RANGES} ranges {unread} refuse reads and {unwritten} writes"
+    )

@@ -26,7 +26,9 @@ def is_alone(c: Cluster, name: str) -> bool:
 
 
 def reset_links_to_approvers(c: Cluster, name: str) -> None:
-    ports = " or ".join(f"dport = :{c.processes[it]['address'].split(':')[1]}" for it in c.named(role="approver"))
+    ports = " or ".join(
+        f"dport = :{c.processes[it]['address'].split(':')[1]}" for it in c.named(role="approver")
+    )
     links = subprocess.check_output(["ss", "-Htnp", "state", "established", ports], text=True).splitlines()
     own = [it.split()[2].split(":")[1] for it in links if f"pid={c.processes[name]['pid']}," in it]
     sources = " or ".join(f"sport = :{port}" for port in own)

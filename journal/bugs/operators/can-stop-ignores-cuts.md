@@ -6,7 +6,7 @@
 
 **Cause.** An approver counted if it was up to date, which it may be only thanks to the one that is to stop. Routers' cuts were read only when a router was to stop.
 
-**Fix.** An approver counts only if it and two others that stay hear each other. No stop may take a router's last voter of a range.
+**Fix.** An approver counts only if it and two others that stay hear each other. A coordinator counts only if three of them hear it: the first fix left that out, and the independent test of that fix found it (`can-stop-ignores-cut-from-coordinators`). No stop may take a router's last voter of a range.
 
 **Cost.** One lying approver can refuse the stop of another, as it could by calling itself behind.
 

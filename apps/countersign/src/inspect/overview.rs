@@ -60,7 +60,7 @@ pub struct ApproverView {
     pub under_replicated: u64,
     /// Its reasons why work is blocked or held that no other approver gives.
     pub alone_says: Vec<String>,
-    /// The other approvers that it does not hear.
+    /// The approvers and coordinators that it does not hear.
     pub misses: Vec<String>,
 }
 
@@ -152,6 +152,7 @@ impl Overview {
                 alone_says,
                 misses: charter
                     .with_role(Role::Approver)
+                    .chain(charter.with_role(Role::Coordinator))
                     .map(|it| charter.name(it).to_owned())
                     .filter(is_missed)
                     .collect(),

@@ -126,16 +126,25 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
                 >= QUORUM
         })
     };
+    let reaches_quorum = |name: &String| {
+        approvers().filter(|it| !it.misses.contains(name)).count() >= QUORUM.min(approvers().count())
+    };
     let needs = [
         (Role::Approver, QUORUM, "fewer than three approvers would be left that hear each other"),
-        (Role::Coordinator, 1, "no coordinator would be left"),
+        (Role::Coordinator, 1, "no coordinator would be left that three approvers hear"),
         (Role::Router, 1, "no router would be left that reaches the nodes and takes clients"),
     ];
     let stops_a_router = stopping.iter().any(|&id| charter.role(id) == Some(Role::Router));
     for (role, needed, reason) in needs {
         let left = overview.others.iter().filter(|process| {
             let is_heard = process.age_ms.is_some_and(|ms| Duration::from_millis(ms) < listened);
-            let works = process.live && is_heard && (role != Role::Approver || has_quorum(&process.name));
+            let works = process.live
+                && is_heard
+                && match role {
+                    Role::Approver => has_quorum(&process.name),
+                    Role::Coordinator => reaches_quorum(&process.name),
+                    _ => true,
+                };
             let stands_in = || {
                 let serves =
                     process.serving.as_ref().is_some_and(|it| takes_clients(it, overview.taken_at_ms));
@@ -310,9 +319,20 @@ fn approvers_that_miss_each_other_make_no_quorum() {
     let is_refused = |at: usize| {
         objections(map, &overview, Duration::from_secs(1), &[ids[at]])
             .iter()
-            .any(|it| it.contains("three approvers"))
+            .any(|it| it.contains("fewer than three"))
     };
     assert_eq!([0, 1, 2, 3].map(is_refused), [false, false, true, true]);
+
+    let coordinator = map.charter().name(map.coordinator()).to_owned();
+    let mut overview = overview;
+    overview.approvers[0].misses = vec![coordinator.clone()];
+    overview.merged.others.push(ProcessStatus { name: coordinator, role: Role::Coordinator, ..process(0) });
+    let has_none = |at: usize| {
+        objections(map, &overview, Duration::from_secs(1), &[ids[at]])
+            .iter()
+            .any(|it| it.contains("no coordinator"))
+    };
+    assert_eq!([0, 1].map(has_none), [false, true]);
 }
 
 #[test]

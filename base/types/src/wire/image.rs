@@ -146,3 +146,14 @@ pub struct Listing {
     pub resolved_below: u64,
     pub keeping: Option<u64>,
 }
+
+#[test]
+fn pieces_that_differ_only_in_a_remembered_reply_have_different_hashes() {
+    use crate::command::{Reply, Value};
+
+    let [one, other] = [1, 2].map(|count| {
+        let replies = vec![(Default::default(), Reply::One(Value::Integer(count)))];
+        Piece { replies, ..Piece::default() }.contents_hash()
+    });
+    assert_ne!(one, other);
+}

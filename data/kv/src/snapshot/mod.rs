@@ -34,3 +34,14 @@ pub fn is_change(effect: &Effect<impl AsRef<[u8]>>) -> bool {
 pub(crate) fn has_old_value(effect: &Effect<impl AsRef<[u8]>>) -> bool {
     effect.space == Space::Data || (effect.space == Space::Once && effect.value.is_some())
 }
+
+#[test]
+fn an_outcome_is_a_change_and_a_holder_is_none() {
+    use countersign_types::transaction::Name;
+
+    use crate::locks::rows::{holder_key, outcome_key};
+
+    let is_forgotten_change = |key| is_change(&Effect { space: Space::Locks, key, value: None });
+    let name = Name { number: 1, driver: 1 };
+    assert_eq!([outcome_key(b"{a}", name), holder_key(b"{a}", name)].map(is_forgotten_change), [true, false]);
+}

@@ -67,6 +67,16 @@ fn a_set_that_a_read_has_seen_is_not_replaced_by_the_next() {
 }
 
 #[test]
+fn a_get_takes_no_value_from_a_set_that_a_write_of_several_keys_has_replaced() {
+    let mut world = World::new();
+    world.send("SET {a}2 x; MSET {a}1 y {a}2 y; GET {a}2");
+    while let Some(command) = world.take_commands().pop() {
+        world.complete(command);
+    }
+    assert_eq!(world.take_output(), "+OK +OK $1 y");
+}
+
+#[test]
 fn gets_and_sets_of_one_key_leave_as_the_first_read_and_the_writes() {
     let mut world = World::new();
     world.send("GET a; GET a; SET a 1; GET a; SET a 2; SET a 3; GET a");
