@@ -6,6 +6,7 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::{HealthMessage, LEASE_MS};
 use countersign_types::{Message, Millis, Peer, ProcessId, Role};
 
+use crate::claims::is_claim;
 use crate::cluster::{Cluster, Sent, bytes, found};
 
 fn three() -> (Cluster, [ProcessId; 3]) {
@@ -191,8 +192,24 @@ fn a_node_whose_disk_has_stalled_leaves_no_one_out() {
     cluster.slow_logs.insert(b);
     cluster.write("k");
     cluster.run(1_000);
+    // Its claim would keep the other from going on without it.
+    cluster.lose(move |it| match &it.message {
+        Message::Health(HealthMessage::Claims(claims)) => it.from.id == b && claims.peers.contains_key(&c),
+        _ => false,
+    });
     cluster.restart(c);
     assert_stays_with(&mut cluster, b, c, 8_000);
+    assert!(cluster.lost.is_empty(), "it claimed a sound peer");
+}
+
+#[test]
+fn a_node_that_has_failed_itself_waits_five_seconds_for_a_peer_that_approvers_hear_and_that_makes_no_claim() {
+    let (mut cluster, [_, b, c]) = three();
+    cluster.run(5_000);
+    cluster.lose(move |it| it.touches(c) && (it.touches(b) || is_claim(it)));
+    cluster.restart(b);
+    let waited_ms = time_to_leave(&mut cluster, b, c);
+    assert!((4_000..5_600).contains(&waited_ms), "{waited_ms} ms");
 }
 
 #[test]
