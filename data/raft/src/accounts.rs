@@ -381,6 +381,11 @@ impl Account {
         first.or_else(|| self.recalled.as_deref().filter(|link| !log.includes(link)))
     }
 
+    /// Whether approvers have yet to hold the first deposit of a term for it.
+    pub fn awaits_opening(&self) -> bool {
+        self.apart.as_ref().is_some_and(|it| it.opening.is_some() && it.depositing > it.deposited)
+    }
+
     #[inline]
     pub fn earlier_claim(&self) -> Option<Link> {
         self.apart.as_ref().filter(|_| !self.is_met)?.claim

@@ -275,6 +275,11 @@ impl<C: Change> Raft<C> {
     ) {
         self.review_members(env);
         let accounts = &mut self.state.accounts;
+        // It is about to pass a term's opening without the asker, as its peer may have already. An older claim that came
+        // between the two would bind only this copy, and for good.
+        if accounts.of(from).is_some_and(|it| it.awaits_opening()) && env.deposits_for(from.node) {
+            return;
+        }
         // A copy that is behind does not know every voter yet.
         if accounts.of(from).is_none() {
             accounts.others.push(Account::new(from, accounts.inherited));
