@@ -229,3 +229,23 @@ fn such_a_range_does_not_go_on_behind_its_map_and_a_rebuild_brings_it_back() {
         ["k", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
     }
 }
+
+#[test]
+fn the_marks_on_deposits_show_no_sound_disk_as_old() {
+    for (at, run_ms) in (0..2).flat_map(|at| [0, 20, 40, 100].map(|run_ms| (at, run_ms))) {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.deposits_marks = true;
+        let voters @ [.., away] = cluster.voters();
+        cluster.lose(move |sent| sent.touches(away));
+        cluster.write("a");
+        cluster.submit(1, Op::Set { key: bytes("b"), value: bytes("b") });
+        cluster.run(run_ms);
+        cluster.lose_power(voters[at]);
+        cluster.heal();
+        cluster.start(voters[at]);
+        cluster.settle();
+        cluster.run(2_000);
+        cluster.assert_holds("a");
+        assert!(!cluster.reported.contains(&Kind::DiskOld), "{:?}", cluster.details);
+    }
+}
