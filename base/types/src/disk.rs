@@ -375,6 +375,9 @@ pub trait Files {
     /// Replaces a file atomically in the background. A crash or a failure may leave the old contents.
     fn replace_later(&mut self, name: &str, contents: Vec<u8>);
 
+    /// Whether such a replacement of this file is not durable yet. One that has failed is tried again while its owner asks.
+    fn is_replacing(&mut self, name: &str) -> bool;
+
     /// Adds a record to a list, and waits until it is durable.
     fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError> {
         self.push_all(list, &[record.to_vec()])

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::acts::{Act, ActKind, MAX_RANGES_LISTED, Record};
-use countersign_types::disk::{DiskError, Files};
+use countersign_types::disk::Files;
 use countersign_types::rate::Bucket;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Millis, Now, RulesVersion, codec};
@@ -84,9 +84,9 @@ impl Acts {
         self.log_space.save(files);
     }
 
-    /// Waits until the acts are durable.
-    pub fn save_now(&mut self, files: &mut dyn Files) -> Result<(), DiskError> {
-        self.unrecorded.save_now(files)
+    /// Whether the acts so far are durable. If not, they are being written.
+    pub fn are_durable(&mut self, files: &mut dyn Files) -> bool {
+        self.unrecorded.is_durable(files)
     }
 
     pub fn waiting(&self) -> usize {

@@ -50,6 +50,12 @@ impl<T: Serialize + DeserializeOwned + Default> Saved<T> {
         files.replace(self.name, &codec::encode(&self.value))
     }
 
+    /// Whether the value is durable as it is. If not, it is being written.
+    pub fn is_durable(&mut self, files: &mut dyn Files) -> bool {
+        self.save(files);
+        !files.is_replacing(self.name)
+    }
+
     pub fn save(&mut self, files: &mut dyn Files) {
         if std::mem::take(&mut self.is_changed) {
             files.replace_later(self.name, codec::encode(&self.value));

@@ -16,8 +16,10 @@ use countersign_types::{Bytes, Millis};
 
 use crate::frame::Frame;
 use crate::limits::{
-    ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, MAX_QUOTED_BYTES, REFUSED_KEY_BYTES, USER_RECORDS,
+    ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, LOTS_PER_TURN, MAX_QUOTED_BYTES, REFUSED_KEY_BYTES,
+    USER_RECORDS,
 };
+use crate::turns::{Turn, Turns};
 use crate::{Outcome, Service, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,17 +108,19 @@ impl Line {
 pub(crate) struct Lines {
     common: Record,
     changes: vec::IntoIter<Line>,
-    /// Whether the command has no more than a lot of them.
-    is_short: bool,
     /// What the log had lost before the first.
     lost: u64,
+    /// A long command's place in the line for room, and how many lots it has given.
+    turn: Option<Turn>,
+    lots: usize,
 }
 
 impl Lines {
     pub(crate) fn new(log: &AccessLog, common: Record, changes: Vec<Line>) -> Self {
         let key_bytes = || changes.iter().map(Line::text_bytes).sum::<usize>();
         let is_short = changes.len() <= LOT_LINES && key_bytes() <= LOT_KEY_BYTES;
-        Self { common, is_short, changes: changes.into_iter(), lost: log.lost() }
+        let turn = (!is_short).then(|| log.turns.join());
+        Self { common, changes: changes.into_iter(), lost: log.lost(), turn, lots: 0 }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -129,10 +133,17 @@ impl Lines {
 
     /// Returns whether there was one to give, and room for it.
     pub(crate) fn give_lot(&mut self, service: &mut Service) -> bool {
-        let has_room =
-            |sink: &Arc<dyn Sink>| if self.is_short { sink.has_spare_room() } else { sink.has_room() };
+        let has_room = |sink: &Arc<dyn Sink>| match &self.turn {
+            None => sink.has_spare_room(),
+            // A log that has run dry does not wait for a busy thread to take its turn.
+            Some(turn) => sink.has_room() && (!sink.is_behind() || turn.is_first()),
+        };
         if self.is_empty() || !service.access.sink.as_ref().is_none_or(has_room) {
             return false;
+        }
+        self.lots += 1;
+        if self.lots.is_multiple_of(LOTS_PER_TURN) {
+            self.turn = Some(service.access.turns.join());
         }
         let mut key_bytes = 0;
         for line in self.changes.by_ref().take(LOT_LINES) {
@@ -143,6 +154,7 @@ impl Lines {
                 break;
             }
         }
+        self.turn.take_if(|_| self.changes.len() == 0);
         true
     }
 
@@ -177,7 +189,7 @@ pub trait Sink: Debug + Send + Sync {
     }
 
     /// The same for a command that has just one lot. Those should wait in the sink, which keeps them in the order of their
-    /// deadlines. Threads that contend for room do not.
+    /// deadlines, and ahead of longer commands' later lots.
     fn has_spare_room(&self) -> bool {
         self.has_room()
     }
@@ -198,6 +210,7 @@ pub struct AccessLog {
     /// Whether to record [`Event::Write`] and [`Event::Outcome`].
     pub(crate) with_writes: bool,
     pub(crate) sink: Option<Arc<dyn Sink>>,
+    turns: Turns,
     /// Apart, so that no one without a password can crowd users' records out.
     anonymous: Bucket,
     users: Bucket,

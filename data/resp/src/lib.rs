@@ -42,6 +42,7 @@ mod service;
 mod session;
 mod tags;
 mod transaction;
+mod turns;
 mod user;
 
 pub use counts::CommandCount;

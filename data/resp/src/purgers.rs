@@ -9,6 +9,8 @@ use countersign_types::Span;
 pub struct Purgers {
     /// How many purges there have been, and the last of them, which have yet to be saved.
     unsaved: Mutex<(u64, Vec<(String, Span)>)>,
+    /// How many have been handed over for saving, and how many are saved.
+    taken: AtomicU64,
     saved: AtomicU64,
     wake: Box<dyn Fn() + Send + Sync>,
 }
@@ -16,7 +18,12 @@ pub struct Purgers {
 impl Purgers {
     /// `wake` should bring about a call of [`Self::save_with`].
     pub fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
-        Self { unsaved: Mutex::default(), saved: AtomicU64::new(0), wake: Box::new(wake) }
+        Self {
+            unsaved: Mutex::default(),
+            taken: AtomicU64::new(0),
+            saved: AtomicU64::new(0),
+            wake: Box::new(wake),
+        }
     }
 
     /// Returns the purge's number.
@@ -32,14 +39,15 @@ impl Purgers {
         self.saved.load(Ordering::Acquire) >= number
     }
 
-    /// Lets the purges that are held go on once `save` returns.
+    /// Call it only once all that an earlier `save` was given is durable. Those purges then go on.
     pub fn save_with(&self, save: impl FnOnce(Vec<(String, Span)>)) {
+        self.saved.store(self.taken.load(Ordering::Relaxed), Ordering::Release);
         let mut unsaved = self.unsaved.lock().expect("a panic ends the process");
         let (count, purges) = (unsaved.0, std::mem::take(&mut unsaved.1));
         drop(unsaved);
         if !purges.is_empty() {
             save(purges);
-            self.saved.store(count, Ordering::Release);
+            self.taken.store(count, Ordering::Relaxed);
         }
     }
 }

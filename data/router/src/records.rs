@@ -1,9 +1,11 @@
 //! What a router or a feeder has the command log record for auditors: each change to its users, and the user behind each purge.
+//!
+//! Nothing here waits for the disk, since its thread also accepts clients and follows the log.
 
 use std::collections::BTreeMap;
 
 use countersign_chain::{Acts, ChainClient, Saved};
-use countersign_types::acts::{Act, ActKind};
+use countersign_types::acts::{Act, ActKind, Record};
 use countersign_types::order::DatedStatements;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Hash, Millis, Now, Outbox, Span};
@@ -30,6 +32,8 @@ pub struct Records {
     described: Saved<Option<Accounts>>,
     /// The users in force, until acts describe them.
     undescribed: Option<Accounts>,
+    /// It leaves once it is saved. After a crash the router would otherwise give other acts its number.
+    unsent: Option<Record>,
     sent_ms: Option<Millis>,
     /// Of its last message. Each must have a higher one, after a restart too.
     part: u32,
@@ -47,14 +51,26 @@ impl Records {
     pub fn open(router: &mut Router, users: Accounts, now: Now) -> Self {
         let files = chain(router).files();
         let (acts, described) = (Acts::open(files), Saved::open(files, "users"));
-        Self { acts, described, undescribed: Some(users), sent_ms: None, part: now.unix_ms as u32 }
+        Self {
+            acts,
+            described,
+            undescribed: Some(users),
+            unsent: None,
+            sent_ms: None,
+            part: now.unix_ms as u32,
+        }
     }
 
     pub fn set_users(&mut self, users: Accounts) {
         self.undescribed = Some(users);
     }
 
-    /// Returns once these users' purges are on disk, and may be sent.
+    /// Whether all that has been noted is on disk.
+    pub fn are_saved(&mut self, router: &mut Router) -> bool {
+        self.acts.are_durable(chain(router).files())
+    }
+
+    /// These users' purges may be sent once they [are saved](Self::are_saved).
     pub fn note_purges(&mut self, router: &mut Router, purges: Vec<(String, Span)>, now: Now) {
         self.note(
             chain(router),
@@ -66,10 +82,7 @@ impl Records {
     fn note(&mut self, chain: &mut ChainClient, kinds: impl Iterator<Item = ActKind>, now: Now) {
         if is_recorded(chain) {
             kinds.for_each(|kind| self.acts.note(Act { kind, ranges: [].into() }, now, chain));
-            // With a full disk they still reach the log, unless the router dies first.
-            if let Err(error) = self.acts.save_now(chain.files()) {
-                tracing::warn!(%error, "cannot save what the command log has yet to record");
-            }
+            self.acts.save(chain.files());
         }
     }
 
@@ -80,17 +93,22 @@ impl Records {
         if let Some(users) = users.filter(|users| self.described.as_ref() != Some(users)) {
             self.note(chain, changes(self.described.as_ref(), &users).into_iter(), now);
             *self.described.change() = Some(users);
-            // Without it, the next start would only record the same again.
-            _ = self.described.save_now(chain.files());
+        }
+        // If a crash comes between the two, the next start only records the same again.
+        if self.acts.are_durable(chain.files()) {
+            self.described.save(chain.files());
         }
         self.acts.save_if_due(now, chain.files());
         self.acts.report_delay(now, chain);
         let quiet_ms = self.sent_ms.map_or(Millis::MAX, |at| now.steady_ms - at);
         // The log would take a message that names an old head for a replay.
-        if quiet_ms >= RECORD_SPACING_MS
-            && chain.is_fresh(now)
-            && let Some(record) = self.acts.offer(quiet_ms >= RECORD_REPEAT_MS, now, chain)
-        {
+        if quiet_ms < RECORD_SPACING_MS || !chain.is_fresh(now) {
+            self.unsent = None;
+            return;
+        }
+        self.unsent =
+            self.unsent.take().or_else(|| self.acts.offer(quiet_ms >= RECORD_REPEAT_MS, now, chain));
+        if let Some(record) = self.unsent.take_if(|_| self.acts.are_durable(chain.files())) {
             (self.sent_ms, self.part) = (Some(now.steady_ms), self.part.wrapping_add(1));
             let dated = DatedStatements {
                 head: chain.head(),
@@ -98,8 +116,6 @@ impl Records {
                 statements: Vec::new(),
                 record: Some(record),
             };
-            // After a crash it would otherwise give other acts this number.
-            _ = self.acts.save_now(chain.files());
             chain.tell_approvers(ControlMessage::DatedStatements(chain.identity().sign(dated)), out);
         }
     }

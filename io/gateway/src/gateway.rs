@@ -189,7 +189,9 @@ impl Gateway {
             self.sweep(now);
         }
         self.records.turn(&mut self.router, now, self.network.outbox());
-        if let Some(purgers) = &self.service.purgers {
+        if let Some(purgers) =
+            self.service.purgers.as_ref().filter(|_| self.records.are_saved(&mut self.router))
+        {
             purgers.save_with(|purges| self.records.note_purges(&mut self.router, purges, now));
         }
         Ok(self.network.flush(&mut self.router)?)

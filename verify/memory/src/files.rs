@@ -54,6 +54,13 @@ impl Files for MemoryFiles {
         self.0.state().image.files.later.insert(name.into(), contents.into());
     }
 
+    /// No time passes here, so asking is what finishes it.
+    fn is_replacing(&mut self, name: &str) -> bool {
+        let finish = |files: &mut State| files.durable.extend(files.later.remove_entry(name));
+        let is_pending = self.0.state().image.files.later.contains_key(name);
+        is_pending && self.change(finish).is_err()
+    }
+
     fn push_all(&mut self, list: &str, records: &[Vec<u8>]) -> Result<(), DiskError> {
         self.change(|files| {
             files.lists.entry(list.into()).or_default().extend(records.iter().cloned().map(Bytes::from))

@@ -42,6 +42,8 @@ const WAITING: Rate = Rate { per_s: 100_000, burst: 200_000 };
 /// With this much to write, or a write that has taken this long, a router stops reading the clients that wait for it.
 const BACKLOG_BYTES: usize = 128 << 10;
 const BACKLOG_TIME: Duration = Duration::from_millis(200);
+/// A long write to a pipe counts as done this much at a time, so that no command waits for the lines behind its own.
+const STEP_BYTES: usize = 64 << 10;
 /// A write that has taken this long counts as failed.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 const HANGS: &str = "it has stopped taking lines";
@@ -70,6 +72,8 @@ struct State {
     /// How often the writer has been asked to write, and how many of those it has tried.
     asked: u64,
     tried: u64,
+    /// Some of the times that it was asked since its present try began, each with how much was unwritten then.
+    steps: Vec<(u64, usize)>,
     /// The last of those that left nothing unwritten or unsynced, the last that has to, and the last whose sync failed.
     written: u64,
     to_sync: u64,
@@ -80,6 +84,8 @@ struct State {
     waits: Bucket,
     /// When its present try began, and why its last failed.
     busy_since: Option<Instant>,
+    /// When a try last ended a step.
+    stepped_at: Option<Instant>,
     error: Option<String>,
 }
 
@@ -200,7 +206,8 @@ impl Log {
     }
 
     fn failure_in(&self, state: &State) -> Option<String> {
-        let hangs = state.busy_since.is_some_and(|since| since.elapsed() >= FLUSH_PATIENCE);
+        let moved_at = state.busy_since.map(|since| state.stepped_at.unwrap_or(since).max(since));
+        let hangs = moved_at.is_some_and(|at| at.elapsed() >= FLUSH_PATIENCE);
         let cause = state.error.as_deref().or(state.sync_error.as_deref()).or(hangs.then_some(HANGS))?;
         Some(format!("cannot write {}: {cause}", self.name))
     }
@@ -237,6 +244,10 @@ impl Log {
             return (state, 0);
         }
         state.asked += 1;
+        let step = (state.asked, state.unwritten.len());
+        if step.1 >= state.steps.last().map_or(0, |(_, end)| *end) + STEP_BYTES {
+            state.steps.push(step);
+        }
         self.was_asked.notify_one();
         let (own, spent) = (state.asked, state.busy_since.map(|since| since.elapsed()).unwrap_or_default());
         let is_pending = |it: &mut State| it.tried < own && !(it.is_syncing && patience < FLUSH_PATIENCE);
@@ -251,17 +262,25 @@ impl Log {
         let (asked, mut lines) = (state.asked, std::mem::take(&mut state.unwritten));
         // What failed last time is in there, so the count is added only once, and after the lines that were kept.
         let lost_lines = if state.error.is_none() { std::mem::take(&mut state.lost_lines) } else { 0 };
+        let steps = std::mem::take(&mut state.steps);
         state.busy_since = Some(Instant::now());
         drop(state);
 
         lines.extend(lost_note(lost_lines));
-        let mut rest = &lines[..];
-        let mut outcome = Ok(());
-        while !rest.is_empty() && outcome.is_ok() {
-            outcome = destination.write(rest).map(|written| rest = &rest[written..]);
+        let (mut done, mut outcome) = (0, Ok(()));
+        for (asked, end) in steps.into_iter().chain([(asked, lines.len())]) {
+            while done < end && outcome.is_ok() {
+                outcome = destination.write(&lines[done..end]).map(|written| done += written);
+            }
+            if outcome.is_ok() && end < lines.len() && !destination.is_file() {
+                let mut state = self.lock();
+                state.written = if state.is_unsynced { state.written } else { asked };
+                state.stepped_at = Some(Instant::now());
+            }
         }
 
-        let mut state = self.lock();
+        let (mut state, rest) = (self.lock(), &lines[done..]);
+        state.steps.retain(|_| rest.is_empty());
         state.unwritten.splice(..0, rest.iter().copied());
         state.error = outcome.err().map(|error| error.to_string());
         state.is_unsynced |= rest.len() < lines.len() && destination.is_file();
@@ -458,6 +477,24 @@ mod tests {
         assert!(began.elapsed() < Duration::from_secs(10), "it waited for most lines");
         log.try_flush().unwrap().into_iter().for_each(|end| await_durable(&log, end));
         assert_eq!(taken.load(Ordering::SeqCst), 200);
+    }
+
+    #[test]
+    fn a_line_in_a_pipe_does_not_wait_for_those_behind_it() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let (log, lines) = (Log::start("the pipe".into(), writer).unwrap(), vec![b'\n'; 2 << 20]);
+        let mut read = |bytes| io::Read::read_exact(&mut reader, &mut vec![0; bytes]).unwrap();
+        // The next two are gathered while this one is being written.
+        log.append(&lines, false);
+        read(1);
+        log.append(b"\n", false);
+        let [first, second] = [(); 2].map(|()| {
+            log.append(&lines, false);
+            log.ask(log.lock(), Duration::ZERO).1
+        });
+        read(2 * lines.len());
+        await_durable(&log, first);
+        assert!(!log.is_durable(second));
     }
 
     fn await_durable(log: &Log, end: u64) {

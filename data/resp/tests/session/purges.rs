@@ -100,6 +100,8 @@ fn a_purge_waits_until_the_router_has_saved_its_user() {
     purgers.save_with(|saved| {
         assert_eq!(saved, [("purger".into(), Span { start: "a".into(), end: Some("c".into()) })])
     });
+    assert_eq!(world.session.awaited_lines_are_written(&world.service), Some(false));
+    purgers.save_with(|_| panic!("it is saved twice"));
     assert_eq!(world.session.awaited_lines_are_written(&world.service), Some(true));
     assert_eq!(world.call("PING"), "+OK $-1 +PONG");
 }

@@ -265,3 +265,20 @@ fn a_command_with_more_than_a_lot_of_long_keys_is_not_short() {
         assert_eq!(log.given.load(Relaxed) - 2_000, given, "{keys} keys");
     }
 }
+
+/// A router's threads would otherwise take the room in the order in which they happen to look.
+#[test]
+fn long_commands_get_room_in_a_crowded_log_in_the_order_in_which_they_began_to_wait() {
+    let ((mut first, log), mut second) = (slowly_logged(), World::new());
+    second.service.access = first.service.access.clone();
+    log.given.store(1_000, Relaxed);
+    [&mut first, &mut second].into_iter().for_each(|world| world.send(&delete("{a}", 600)));
+    let mut turns = Vec::new();
+    for _ in 0..6 {
+        log.written.store(log.given.load(Relaxed) - 999, Relaxed);
+        let gives = |world: &mut World| world.session.log_more(&mut world.service);
+        turns.push(if gives(&mut second) { 2 } else { u8::from(gives(&mut first)) });
+        assert!(!gives(&mut second) && !gives(&mut first));
+    }
+    assert_eq!(turns, [1, 1, 1, 2, 2, 2]);
+}

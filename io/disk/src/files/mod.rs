@@ -5,7 +5,10 @@ mod list;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
@@ -25,6 +28,7 @@ pub const FOLDER: &str = "files";
 const FILE: &str = "file";
 /// The draft of a file that is replaced in the background.
 const LATER: &str = "later";
+const REPLACE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
 fn file_name(name: &str, suffix: &str) -> io::Result<String> {
@@ -79,6 +83,8 @@ struct Shared {
     lists: Mutex<Lists>,
     /// The newest contents given to `replace_later`, until they are in place.
     later: Mutex<BTreeMap<String, Bytes>>,
+    /// Whether one of them has been put in place, and its name has yet to be synced.
+    has_unsynced_name: AtomicBool,
     on_failure: OnceLock<fn(DiskError)>,
 }
 
@@ -99,6 +105,9 @@ impl Shared {
                     on_failure(self.folder.error(&error));
                 }
             }
+            if self.has_unsynced_name.load(SeqCst) && self.folder.sync_names().is_ok() {
+                self.has_unsynced_name.store(false, SeqCst);
+            }
             if stopping {
                 return;
             }
@@ -113,11 +122,12 @@ impl Shared {
         // If the entry is gone, `replace` has written something newer meanwhile.
         let Some(newest) = later.get(name) else { return self.folder.remove(&draft) };
         self.folder.rename(&draft, &file_name(name, FILE)?)?;
-        if std::ptr::eq(&newest[..], &contents[..]) {
+        self.has_unsynced_name.store(true, SeqCst);
+        if newest == contents {
             later.remove(name);
         }
         drop(later);
-        self.folder.sync_names()
+        self.folder.sync_names().map(|()| self.has_unsynced_name.store(false, SeqCst))
     }
 }
 
@@ -126,6 +136,8 @@ impl Shared {
 pub struct DirFiles {
     _converter: Option<Worker>,
     writer: Worker,
+    /// When it was last woken in case a write had failed.
+    woken_at: Option<Instant>,
     shared: Arc<Shared>,
     is_stopping: Box<dyn Fn() -> bool + Send>,
 }
@@ -139,6 +151,7 @@ impl DirFiles {
             reserve: Reserve::new(disk),
             lists: Mutex::default(),
             later: Mutex::default(),
+            has_unsynced_name: AtomicBool::new(false),
             on_failure: OnceLock::new(),
         });
         let start = || {
@@ -146,7 +159,7 @@ impl DirFiles {
             let (writing, converting) = (shared.clone(), shared.clone());
             let writer = Worker::spawn("files", move |stop| writing.write_in_background(stop))?;
             let _converter = conversion::spawn(folder.clone(), move |stop| converting.convert(stop))?;
-            Ok(Self { _converter, writer, shared, is_stopping: Box::new(|| false) })
+            Ok(Self { _converter, writer, woken_at: None, shared, is_stopping: Box::new(|| false) })
         };
         start().map_err(|error| folder.error(&error))
     }
@@ -212,6 +225,17 @@ impl Files for DirFiles {
     fn replace_later(&mut self, name: &str, contents: Vec<u8>) {
         lock(&self.shared.later).insert(name.into(), contents.into());
         self.writer.thread().unpark();
+    }
+
+    /// The lock is held over a rename, which may hang.
+    fn is_replacing(&mut self, name: &str) -> bool {
+        let is_replacing = !self.shared.later.try_lock().is_ok_and(|later| !later.contains_key(name))
+            || self.shared.has_unsynced_name.load(SeqCst);
+        if is_replacing && self.woken_at.is_none_or(|at| at.elapsed() >= REPLACE_AGAIN_AFTER) {
+            self.woken_at = Some(Instant::now());
+            self.writer.thread().unpark();
+        }
+        is_replacing
     }
 
     fn push_all(&mut self, list: &str, records: &[Vec<u8>]) -> Result<(), DiskError> {
