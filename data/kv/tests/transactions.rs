@@ -136,3 +136,17 @@ fn a_step_that_names_a_row_of_another_tag_is_refused() {
     ];
     assert!(unfit.iter().all(|step| kv::check(step).is_err()));
 }
+
+#[test]
+fn the_end_of_a_tag_with_the_most_locks_needs_all_that_an_entry_may_change() {
+    let (mut store, mut keys) = (MemoryDisk::default().store(), many_keys(MAX_COMMAND_KEYS));
+    keys.pop();
+    keys.sort();
+    let pairs = keys.iter().map(|key| (key.clone(), Bytes::new())).collect();
+    run(&mut store, lock(&Write::SetMany { pairs }.into()), 7);
+    let set = |key| Effect { space: Space::Data, key, value: Some(Bytes::new()) };
+    let (end, mut effects) = (finish(keys.into_iter().map(set).collect()), Vec::new());
+    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0 };
+    kv::write(&end, &Span::default(), clock, &mut store, &mut effects).unwrap();
+    assert_eq!((kv::check(&end), effects.len()), (Ok(()), MAX_EFFECTS));
+}

@@ -167,18 +167,21 @@ fn an_open_transaction_is_held_to_the_new_rights() {
 
 #[test]
 fn a_login_that_ends_gets_plain_noauth_only_once_its_client_has_paused() {
-    let mut world = World::new();
-    world.send("INCR a");
-    world.service.set_users(vec![user("other")]);
-    for now_ms in (0..5_000).step_by(500) {
-        world.service.now_ms = now_ms;
-        world.wait_until(now_ms);
-        world.send("INCR a");
-        world.run_commands();
-        assert_none_is_resent(&mut world);
+    for (request, pause_ms) in [("INCR a", countersign_resp::HUNG_CLIENT_MS), ("GET a", 1_000)] {
+        let mut world = World::new();
+        world.send(request);
+        world.service.set_users(vec![user("other")]);
+        let last_ms = 4_500 + pause_ms - 1;
+        for now_ms in (0..5_000).step_by(500).chain([last_ms]) {
+            world.service.now_ms = now_ms;
+            world.wait_until(now_ms);
+            world.send(request);
+            world.run_commands();
+            assert_none_is_resent(&mut world);
+        }
+        world.wait_until(last_ms + pause_ms);
+        world.script(&format!("{request} => -NOAUTH Authentication required."));
     }
-    world.wait_until(4_500 + countersign_resp::HUNG_CLIENT_MS);
-    world.script("INCR a => -NOAUTH Authentication required.");
 }
 
 #[test]
