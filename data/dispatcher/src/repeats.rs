@@ -148,7 +148,12 @@ impl Repeats {
             return self.read(place, None);
         }
         let lacking = search.values.iter().filter(|value| value.is_none()).count();
-        if !is_own && lacking == search.own_reads.0.len() && lacking + search.watches.len() > 0 {
+        // An answer in part runs no read, but a changed watch still aborts it.
+        if lacking > search.own_reads.0.len() {
+            search.own_reads = Ops::default();
+        }
+        let has_more = !search.own_reads.0.is_empty() || !search.watches.is_empty();
+        if !is_own && has_more && !search.has_failed && lacking < search.sought {
             let ops = (search.own_reads.0.clone(), take(&mut search.own_reads.1));
             let watches = take(&mut search.watches);
             return self.read(place, [(ops, watches)]);

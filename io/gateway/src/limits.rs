@@ -24,6 +24,8 @@ pub(crate) const SERVE_WHILE_STOPPING_MS: Millis = 1_000;
 /// A short request that may be a stopping connection's last waits this long before it runs. By then a client with a timeout of
 /// up to 3 s has hung up, and little of the time is left for which a reply is kept back.
 pub(crate) const DEFER_WHILE_STOPPING_MS: Millis = 3_050;
+/// It then has about 600 ms. If its connection's last write took this long, that is too little.
+pub(crate) const SLOW_WRITE_MS: Millis = 200;
 /// After a restart, every client's pool dials at once.
 pub(crate) const BACKLOG: i32 = 4096;
 /// Finds clients whose machines went away without closing.

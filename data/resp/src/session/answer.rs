@@ -161,6 +161,9 @@ impl Session {
         service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
         let number = self.lanes.number(self.lanes.answered);
         let (protocol, is_whole, writes) = (entry.protocol, entry.part.is_none(), entry.writes());
+        if writes {
+            self.pace.write_took_ms = service.now_ms.saturating_sub(entry.arrived_ms);
+        }
         if let Some(cause) = frame.cause() {
             self.pace.note_failure(entry.arrived_ms, service.now_ms);
             if writes {

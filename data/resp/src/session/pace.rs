@@ -65,6 +65,7 @@ pub(super) struct Pace {
     pub(super) unfinished_ms: Option<Millis>,
     /// When the last write arrived that has been answered.
     pub(super) wrote_ms: Option<Millis>,
+    pub(super) write_took_ms: Millis,
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
     is_cut_short: bool,
@@ -285,6 +286,10 @@ impl Session {
     #[inline]
     fn has_any_write(&self) -> bool {
         self.pace.wrote_ms.is_some() || self.held.writing_bytes > 0
+    }
+
+    pub fn last_write_took_ms(&self) -> Millis {
+        self.pace.write_took_ms
     }
 
     /// Whether a write that has been answered may be of the pipeline that is coming in.

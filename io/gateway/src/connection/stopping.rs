@@ -10,17 +10,19 @@ use countersign_types::Millis;
 use super::{Connection, Phase};
 use crate::gauges::Counts;
 use crate::limits::{
-    DEFER_WHILE_STOPPING_MS, LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, STALLED_INPUT_MS,
-    STOP_WITHIN_MS,
+    DEFER_WHILE_STOPPING_MS, LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, SLOW_WRITE_MS,
+    STALLED_INPUT_MS, STOP_WITHIN_MS,
 };
 
 /// What a stop does with the last byte of the replies. `journal/decisions/ending-a-connection.md` has the reasons.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LastByte {
     Kept,
-    /// The pipeline looked whole. What comes now is its rest or the next one, and waits unread since `input_ms`.
+    /// The pipeline looked whole. What comes now is its rest or the next one, and waits unread. Its `bytes` last
+    /// grew at `since_ms`.
     Given {
-        input_ms: Option<Millis>,
+        bytes: u64,
+        since_ms: Millis,
     },
     /// For as long as the pipeline may go on, however short it is.
     KeptAgain,
@@ -71,8 +73,8 @@ impl Connection {
     }
 
     pub(super) fn finish_after_pipeline(&mut self, now_ms: Millis) {
-        if let (Phase::Open, LastByte::Given { input_ms }) = (self.phase, self.last_byte) {
-            return self.await_rest(input_ms, now_ms);
+        if let (Phase::Open, LastByte::Given { bytes, since_ms }) = (self.phase, self.last_byte) {
+            return self.await_rest(bytes, since_ms, now_ms);
         }
         // A client that is taken for go-redis may share its connection among callers, and never pause.
         let is_past_writing =
@@ -85,25 +87,27 @@ impl Connection {
         if !self.session.may_go_on(now_ms) || (self.is_hurried && self.session.looks_whole()) {
             self.finish();
         } else if self.last_byte == LastByte::Kept && self.session.looks_whole() {
-            self.last_byte = LastByte::Given { input_ms: None };
+            self.last_byte = LastByte::Given { bytes: 0, since_ms: now_ms };
         }
     }
 
     /// A short request runs only when its reply need not be kept back for long, since its client may have a short timeout.
-    fn await_rest(&mut self, input_ms: Option<Millis>, now_ms: Millis) {
+    fn await_rest(&mut self, known_bytes: u64, known_ms: Millis, now_ms: Millis) {
         let bytes = self.stream.arrived_bytes().map_or(0, |arrived| arrived - self.stream.delivered_bytes());
-        let since_ms = input_ms.unwrap_or(now_ms);
+        let since_ms = if bytes > known_bytes || bytes == 0 { now_ms } else { known_ms };
+        // A slow write would end unknown in the time that is left, so it waits until it is refused.
+        let is_due = match self.session.last_write_took_ms() < SLOW_WRITE_MS {
+            true => now_ms >= since_ms + DEFER_WHILE_STOPPING_MS,
+            false => self.session.is_too_late(since_ms, now_ms),
+        };
         if self.stream.has_hung_up() || (bytes == 0 && (self.is_hurried || !self.session.may_go_on(now_ms))) {
             self.finish();
-        } else if bytes >= ONE_PIECE_BYTES as u64
-            || self.is_hurried
-            || now_ms >= since_ms + DEFER_WHILE_STOPPING_MS
-        {
+        } else if bytes >= ONE_PIECE_BYTES as u64 || self.is_hurried || is_due {
             (self.last_byte, self.waits.ready_ms) = (LastByte::KeptAgain, Some(since_ms));
             // It is served for as long as a pipeline that the stop found under way.
             self.stopping_ms = Some(now_ms);
         } else {
-            self.last_byte = LastByte::Given { input_ms: (bytes > 0).then_some(since_ms) };
+            self.last_byte = LastByte::Given { bytes, since_ms };
         }
     }
 

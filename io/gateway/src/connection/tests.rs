@@ -628,3 +628,33 @@ fn a_stop_ends_a_connection_that_never_pauses_once_go_redis_would_have_timed_out
         assert_eq!(pair.connection.takes_input(), !is_ended);
     }
 }
+
+#[test]
+fn a_stop_measures_each_pause_from_the_last_piece_of_a_deferred_pipeline() {
+    for middle in [writes(1), writes(200)] {
+        let mut pair = Pair::of("redis-py", "8.2.1");
+        pair.send("INCR a\r\n");
+        pair.connection.stop(0);
+        for now_ms in (0..=9_500).step_by(100) {
+            pair.send(match now_ms {
+                1_000 | 5_500 => "INCR b\r\n",
+                3_000 => &middle,
+                _ => "",
+            });
+            pair.turn(now_ms);
+        }
+        assert_eq!(pair.replies(), 3 + middle.lines().count());
+    }
+}
+
+#[test]
+fn a_stop_refuses_a_deferred_write_if_the_last_took_too_long_for_the_time_that_is_left() {
+    for (trip_ms, reply) in [(10, "+OK"), (900, "-TRYAGAINLATER")] {
+        let mut pair = Pair::of("redis-py", "8.2.1");
+        pair.run("INCR a\r\n", 0..=990, Some(trip_ms));
+        pair.connection.stop(1_000);
+        pair.run("", 1_000..=1_490, None);
+        let replies = pair.run("INCR a\r\n", 1_500..=5_500, Some(trip_ms));
+        assert!(replies[0].starts_with(reply), "{replies:?}");
+    }
+}

@@ -42,7 +42,8 @@ fn full_disks_give_a_repeat_its_first_reply_beside_watches_and_new_writes() {
     };
     let first = Value::Balances(vec![70, 130]);
     assert_eq!(repeat(kept.clone(), &[]), Ok(Reply::Each(vec![first.clone()])));
-    assert_eq!(repeat(broken, &[]), Ok(Reply::Aborted));
+    assert_eq!(repeat(broken.clone(), &[]), Ok(Reply::Aborted));
+    assert_eq!(repeat(broken, pay("2", 30).ops()), Ok(Reply::Aborted));
     let in_part = Ok(Reply::Each(vec![first, Value::Fault(Fault::LeftOut(Lack::Disk)), Value::Ok]));
     assert_eq!(repeat(Vec::new(), &[Op::Set { key: bytes("note"), value: bytes("paid") }]), in_part);
     assert_eq!(repeat(kept, pay("2", 30).ops()), in_part);
@@ -101,4 +102,20 @@ fn an_unknown_payment_is_in_doubt_until_its_home_has_given_its_word() {
     cluster.lose(|_| false);
     assert!((0..20).any(|_| !is_in_doubt(&mut cluster)));
     assert_balances(&mut cluster, [100, 100]);
+}
+
+#[test]
+fn a_changed_watch_aborts_a_repeat_that_a_full_home_has_refused_for_its_other_writes() {
+    let mut cluster = two_ranges(3);
+    let once = |id| Op::Once { id: bytes(id), write: Write::Steps { steps: vec![adjust(ALICE, -1)] }.into() };
+    cluster.ask(0, Command::One(once("1"))).unwrap();
+    let watched = bytes("{alice}watched");
+    let Ok(Reply::Mark(mark)) = cluster.ask(1, Command::Watch { keys: vec![watched.clone()] }) else {
+        panic!()
+    };
+    cluster.set("{alice}watched", "1");
+    cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    let command = Command::transaction(vec![(watched, mark)], vec![once("1"), once("2")]);
+    assert_eq!(cluster.ask(1, command), Ok(Reply::Aborted));
 }
