@@ -2,6 +2,10 @@
 
 `scripts/journal-index` writes this file.
 
+## Decisions
+
+- [Where the manual contradicted itself](decisions/where-the-manual-contradicted-itself.md)
+
 ## Decisions: checking
 
 - [A guard for each fixed bug](decisions/a-guard-for-each-fixed-bug.md). Each bug script that CI does not run names a Rust test of its cause, and a lint keeps that list true.
@@ -279,6 +283,7 @@
 - [What a transfer costs](measurements/transfers.md). A transfer across tags is three entries, and costs more than the outbox did. One bank takes about 40,000 a second, and most targets are missed.
 - [Two tests that raced with placement](measurements/two-tests-that-raced.md). Each failed once in a whole run of the checks, because the coordinator did something legal that the test had not allowed for. One needed another set-up, and the other had found a bug.
 - [Upgrading from format 5, and installing](measurements/upgrading-from-format-5.md). Someone who wrote none of the code followed the changelog, killed `5afc9e75` in mid-action, ran the fixed bugs' long scripts and installed the program. Nothing acknowledged was lost. One fixed bug had come back.
+- [What the fixes cost in speed](measurements/what-the-fixes-cost.md). In a sound cluster, payments peak about 7% lower than on the last release, and mixed traffic shows no loss.
 - [Where this round's speed went](measurements/where-the-speed-went.md). Each suspect was switched off by itself. Atomic `MGET` cost the most, then reads that wait for owed writes, then two syncs in a row. Most of the loss is waiting, and not work.
 
 ## Bugs: backups
@@ -299,6 +304,7 @@
 - [`restore --give-up` reported what it had not done](bugs/backups/give-up-reports-unchanged.md)
 - [A refusal of `restore --until` looked false](bugs/backups/held-up-refusal-looks-false.md)
 - [Restored ids expired before their keys were served](bugs/backups/ids-expire-in-unfinished-restore.md)
+- [After an interrupted promotion, no follower went on](bugs/backups/interrupted-promotion-ends-following.md)
 - [A run that woke late rewrote a finished backup](bugs/backups/late-run-rewrites-finished-backup.md)
 - [A later share reported an older backup as its own](bugs/backups/later-share-reports-older-backup.md)
 - [Drops of refused snapshots kept new commands from asking any range](bugs/backups/lingering-drops-fill-window.md)
@@ -345,9 +351,11 @@
 
 ## Bugs: checks
 
+- [Three more drills failed on sound clusters](bugs/checks/drills-fail-on-new-or-wide-clusters.md)
 - [Drills failed on sound clusters with sites or a feeder](bugs/checks/drills-fail-on-sound-clusters.md)
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
 - [A heartbeat could spoil the staging of a dropped write](bugs/checks/heartbeat-reveals-staged-old-disk.md)
+- [An interrupted drill left a range waiting for operators](bugs/checks/interrupted-drill-stops-range.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
 - [One gap turned off a seed's checks of the feed](bugs/checks/one-gap-blinds-feed-checks.md)
 - [The drill `redirect` blamed a router for asking a new copy](bugs/checks/redirect-to-a-new-copy.md)
@@ -378,11 +386,14 @@
 - [An emptied tag went on giving TAGFULL](bugs/clients/emptied-tag-stays-full.md)
 - [A repeat that wrote nothing ran without its `WATCH`](bugs/clients/empty-exec-loses-watch.md)
 - [A descending page of an empty span found no range](bugs/clients/empty-page-finds-no-range.md)
+- [The example ledger and its manual were wrong in places](bugs/clients/example-ledger-and-its-manual.md)
 - [redis-rs takes an aborted transaction for done, after a read has failed under `WATCH`](bugs/clients/failed-read-leaves-watch.md)
 - [A WATCH that was left behind spoiled a pooled connection for good](bugs/clients/failed-read-spoils-node-pool.md)
 - [The feed lacked pipelined `SET`s of one key](bugs/clients/feed-lacks-replaced-sets.md)
 - [One full follower failed a router's writes](bugs/clients/full-follower-blocks-renumbering.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](bugs/clients/full-tag-refuses-repeat.md)
+- [Replies that a stuck read had held up made go-redis resend](bugs/clients/held-replies-make-go-redis-resend.md)
+- [A router whose disk hung accepted no new clients](bugs/clients/hung-disk-shuts-out-new-clients.md)
 - [A transaction of 2,601 keys was refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
 - [Followers that lacked a router's new key got an honest leader reported](bugs/clients/lagging-followers-blame-leader.md)
@@ -415,6 +426,7 @@
 - [A reader's key reached routers' sessions, and the feed's stamps](bugs/clients/readers-key-reaches-sessions.md)
 - [A few refused requests filled the access log's disk](bugs/clients/refusal-floods-log.md)
 - [A burst of refusals got others' writes refused on a slow log](bugs/clients/refusals-fail-slow-log.md)
+- [An `EXEC` that was answered in part ignored its changed watch](bugs/clients/refused-exec-ignores-changed-watch.md)
 - [A failed WATCH was forgotten, or never let go](bugs/clients/refused-watch-forgotten.md)
 - [A refused WATCH aborted a pooled connection's next transaction](bugs/clients/refused-watch-spoils-pool.md)
 - [A removed user went on reading new values](bugs/clients/removed-user-reads-later-writes.md)
@@ -435,12 +447,15 @@
 - [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
 - [A router's stop took half a second's pause for the end of a pipeline](bugs/clients/sigterm-cuts-asyncio-pipeline.md)
 - [A stop cut a pipeline whose first piece was short](bugs/clients/sigterm-cuts-pipeline-with-short-head.md)
+- [A stop dated a whole pipeline by its deferred head](bugs/clients/sigterm-dates-pipeline-by-deferred-head.md)
 - [A client that wrote before it read lost its replies](bugs/clients/sigterm-drops-pipelines-replies.md)
+- [A stop left a deferred payment too little time](bugs/clients/sigterm-leaves-payment-no-time.md)
 - [A router's stop ended after 5 s, with replies still owed](bugs/clients/sigterm-outruns-pipeline.md)
 - [A router's stop reset a busy client's connection, with a reply unread](bugs/clients/sigterm-resets-unread-replies.md)
 - [A log that was read slowly stalled all of a router's clients](bugs/clients/slow-log-stalls-router.md)
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
+- [A stopping router refused a shared connection's commands for five minutes](bugs/clients/stop-never-ends-for-shared-connection.md)
 - [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
 - [A stopping router ignored a user's removal](bugs/clients/stopping-router-ignores-removal.md)
 - [In a long pipeline a delete still overtook a write that got TAGFULL](bugs/clients/tagfull-overtaken-in-long-pipeline.md)
@@ -453,6 +468,7 @@
 - [An `UNKNOWN` write across tags landed after the connection's next write](bugs/clients/unknown-write-lands-after-next.md)
 - [A move aborted a transaction for no reason](bugs/clients/watch-lost-in-move.md)
 - [A read of several tags was limited by what their range held](bugs/clients/wide-read-limited-by-range.md)
+- [A write behind a slow `SNAPSHOT` ran after its client had gone](bugs/clients/write-behind-slow-snapshot-runs-late.md)
 - [Three small faults of a session](bugs/clients/write-once-refusal-unlogged.md)
 - [A wrong date starved payments or listings](bugs/clients/wrong-date-starves-payments.md)
 
@@ -497,7 +513,7 @@
 - [A map that an epoch had left wrong got honest nodes accused](bugs/command-log/mistaken-map-accuses-honest-image.md)
 - [An observer's key could raise critical accusations](bugs/command-log/observer-accuses-approvers.md)
 - [An empty router with an old charter file takes a rival log](bugs/command-log/old-charter-file-takes-rival-log.md)
-- [One approver can make the audit of a sound log fail](bugs/command-log/one-approver-fails-audit.md)
+- [One approver can make `audit` fail, and slow a newcomer's replay](bugs/command-log/one-approver-fails-audit.md)
 - [An approver that had been paused disputed honest testimony](bugs/command-log/pause-counts-as-hearing.md)
 - [Removed operators' keys and one approver captured a starting router](bugs/command-log/removed-operators-capture-new-router.md)
 - [Replaced batches hid the report of a flood](bugs/command-log/replaced-batches-hide-flood.md)
@@ -525,6 +541,7 @@
 - [The node that filled first never applied the deletes](bugs/disks/full-node-never-purges.md)
 - [Deletes freed nothing once another file had filled the disk](bugs/disks/full-node-stays-full.md)
 - [A full voter cannot stand in for one that fails](bugs/disks/full-voter-cannot-stand-in.md)
+- [Deletes freed nothing after another file had taken most of the reserve](bugs/disks/growing-file-keeps-node-full.md)
 - [A sector that could be read again still counted as bad](bugs/disks/healed-sector-blocks-restarts.md)
 - [A bad sector that came back as zeros stopped counting](bugs/disks/healed-sector-hides-damage.md)
 - [Large deletes that freed nothing used up a full disk's reserve](bugs/disks/idle-deletes-use-up-reserve.md)
@@ -549,6 +566,7 @@
 - [A leader whose disk read slowly went on leading](bugs/disks/slow-reads-keep-leader.md)
 - [A lost or old store passed for a sound disk](bugs/disks/store-folder-lost.md)
 - [A leader whose checkpoint hung refused writes for good](bugs/disks/store-sync-hangs.md)
+- [Long keys took a node to 231 MiB of 128](bugs/disks/threads-keep-freed-memory.md)
 - [Transactions that only deleted or read used up a full disk's reserve](bugs/disks/transactions-use-up-the-reserve.md)
 - [A table that an earlier release wrote out of order stops its node for good](bugs/disks/unsorted-table-stops-node.md)
 - [Salvaging a table that was out of order lost other ranges' rows](bugs/disks/unsorted-tables-lose-other-ranges.md)
@@ -639,6 +657,7 @@
 - [The console drew a key's spaces as one](bugs/operators/console-key-spaces.md)
 - [The console made a file that was named after a password](bugs/operators/console-makes-password-a-file.md)
 - [The console said more of a repair than it knew](bugs/operators/console-says-too-much.md)
+- [The console said untrue things](bugs/operators/console-says-untrue-things.md)
 - [Nodes in containers pinned themselves to one core](bugs/operators/containers-share-one-core.md)
 - [`dev` never said that a resumed standby was ready](bugs/operators/dev-never-ready-for-a-standby.md)
 - [`draft` gave up on approvers that were starting](bugs/operators/draft-beats-starting-approver.md)
@@ -657,6 +676,7 @@
 - [A command whose result was lost exited with 0](bugs/operators/lost-output-exits-0.md)
 - [A new accusation was shown as ended](bugs/operators/new-accusation-shown-as-ended.md)
 - [`health` blamed a silent node while every node ran](bugs/operators/new-keys-blame-silent-node.md)
+- [An observer's key can keep the lease of `roll`](bugs/operators/observer-keeps-roll-lease.md)
 - [An old inventory with one more operator lowered the signatures needed](bugs/operators/old-inventory-lowers-signatures-needed.md)
 - [An old inventory brought back a removed operator](bugs/operators/old-inventory-readmits-removed-operator.md)
 - [An old inventory retired the last feeder](bugs/operators/old-inventory-retires-last-feeder.md)
@@ -682,6 +702,7 @@
 - [`health` and `can-stop` counted routers that served no one](bugs/operators/useless-routers-counted.md)
 - [`draft vouch` did not wait for approvers that were starting](bugs/operators/vouch-beats-starting-approvers.md)
 - [`status` did not say why a range waited for witnesses](bugs/operators/wait-for-witnesses-unexplained.md)
+- [`wait` said only "done" while every range was short of racks](bugs/operators/wait-hides-shared-racks.md)
 - [A waiver could not be submitted twice](bugs/operators/waiver-not-repeatable.md)
 - [`status` can call a range whole for a heartbeat too long](bugs/operators/whole-for-a-heartbeat.md)
 - [`draft acknowledge` withdrew no settlement, waiver, split or merge](bugs/operators/withdrawn-settlement-deletes-key.md)
@@ -752,6 +773,8 @@
 - [Retiring a node erased the dropped writes that it kept](bugs/repair/retirement-erases-kept-writes.md)
 - [A second image, after a round was given up for one at an earlier index](bugs/repair/second-image-after-an-earlier-round.md)
 - [Repairs that took a second image](bugs/repair/second-images.md)
+- [Going from five copies to three put two of them in one rack](bugs/repair/shrink-gathers-copies-in-a-rack.md)
+- [A range that had shrunk was two copies ahead of the map](bugs/repair/shrink-outruns-routers-map.md)
 - [A site's loss during a change of copies stopped ranges](bugs/repair/site-loss-during-resize-stops-ranges.md)
 - [An emptied disk regained four copies in three seconds](bugs/repair/slow-refill.md)
 - [A slow repair named sound nodes](bugs/repair/slow-repair-names-sound-nodes.md)
@@ -766,6 +789,7 @@
 ## Bugs: replication
 
 - [An entry that was altered in memory was reported as a fork](bugs/replication/altered-entry-looks-forked.md)
+- [A busy follower and its leader flooded each other](bugs/replication/busy-follower-floods-its-leader.md)
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
 - [A voter that was cut from a leaving one stayed in the move](bugs/replication/cut-from-the-leaving-voter.md)
 - [A cut stopped honest ranges while approvers were down or parted](bugs/replication/cut-link-beside-few-approvers.md)
@@ -803,6 +827,7 @@
 - [A disk that a witness knew to be old could be vouched for](bugs/replication/old-disk-vouched.md)
 - [Two processes counted as one node](bugs/replication/old-host-returns.md)
 - [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
+- [One old disk made a sound one count as lost](bugs/replication/one-old-disk-needs-vouch.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
 - [A laggard of a range that served was offered a pardon](bugs/replication/pardon-offered-to-laggard.md)
 - [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)
@@ -817,15 +842,19 @@
 - [An honest copy skipped a write that had a new number](bugs/replication/renumbered-write-skipped.md)
 - [A reset of links to the approvers let both ends of a cut go on](bugs/replication/reset-links-void-claims.md)
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
+- [A copy that returned just after a vouch stopped its range](bugs/replication/return-between-two-deposits.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
 - [A lying leader could hide a write behind a split](bugs/replication/split-hides-a-write.md)
 - [A range stayed stopped after its liar was revoked](bugs/replication/stopped-after-revocation.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
+- [Two disks that lost their last second lost a write in silence](bugs/replication/two-disks-lose-their-last-second.md)
+- [After two lost disks, no vouch brings back a range whose last copy has missed a split](bugs/replication/two-lost-disks-after-missed-split.md)
 - [Two lost disks let a laggard serve its old values, with no vouch](bugs/replication/two-lost-disks-serve-laggard.md)
 - [A range stopped for good after restarts amid two short terms](bugs/replication/two-short-terms.md)
 - [A copy ran entries that it could not check](bugs/replication/unchecked-entries.md)
 - [A restart stopped a split's upper half while the log was stopped](bugs/replication/unmapped-child-lacks-copy.md)
+- [Nodes that were added and never started stretched every timeout](bugs/replication/unstarted-nodes-stretch-timeouts.md)
 - [A lying node could stop a range for good by using up its terms](bugs/replication/used-up-terms.md)
 - [Operators vouched for a clone whose original still served](bugs/replication/vouched-clone-old-read.md)
 - [A lying leader could make two honest copies differ on a forgotten write](bugs/replication/write-runs-ahead-of-its-forgetting.md)
