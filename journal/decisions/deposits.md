@@ -43,7 +43,7 @@ Raft's test of a liar never delivered a deposit, so no copy in it went on alone,
 
 We first let a later term's deposit replace an earlier one. That lost a write, since a restarted copy's deposit may be for less than it has passed.
 
-**A slow voter.** Beside a lost voter, one whose round trips took a second failed reads for good: through the log they took three of those. It took three changes to let them go without the log, and neither of the first two helped by itself. A slow node asks for a longer grant, so that a lease can rest on it. A router waits 1.5 s for the last follower's opinion. And it does not give up on the leader meanwhile.
+**A slow voter.** Beside a lost voter, one whose round trips took a second failed reads for good: through the log they took three of those. It took three changes to let them go without the log, and neither of the first two helped by itself. A slow node asks for a longer grant, so that a lease can rest on it. A router waits for the last follower's opinion for one and a half of that one's round trips. A fixed 1.5 s delayed reads whose follower had just restarted. And it does not give up on the leader meanwhile.
 
 **A wrong guess.** We had kept early promises for their speed, and found three holes in them before we gave them up. A leader cannot count one at all, since one crash of both followers would then stop an honest range.
 

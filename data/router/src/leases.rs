@@ -35,6 +35,8 @@ struct Held {
     waived_until_ms: Millis,
     /// When it was asked for this lease.
     asked_ms: Millis,
+    /// How long that took to come.
+    took_ms: Millis,
 }
 
 impl Held {
@@ -145,7 +147,7 @@ impl Leases {
         if held.span.as_ref().is_none_or(|span| *span.end() <= last_ms) {
             // The node's clock may run faster than this one by a third.
             let ago = |span_ms: Millis| now_ms.saturating_sub(span_ms / 4 * 3);
-            (held.asked_ms, held.has_hung_up) = (asked_ms, false);
+            (held.asked_ms, held.took_ms, held.has_hung_up) = (asked_ms, now_ms - asked_ms, false);
             held.span = Some(ago(LEASE_MEMORY_MS)..=last_ms);
             held.listed =
                 listed.into_iter().map(|(node, listing, for_ms)| (node, listing, ago(for_ms))).collect();
@@ -207,6 +209,11 @@ impl Leases {
     pub fn is_giving(&self, node: ProcessId, now_ms: Millis) -> bool {
         let held = &self.held[usize::from(node.0)];
         !held.has_hung_up && held.span.as_ref().is_some_and(|span| now_ms < *span.end() + LESSOR_MS)
+    }
+
+    /// The round trip to a node, as of its last lease. A follower's other answers are not timed.
+    pub fn round_trip_ms(&self, node: ProcessId) -> Millis {
+        self.held[usize::from(node.0)].took_ms
     }
 
     pub fn wait(&mut self, node: ProcessId, number: u64) {

@@ -140,11 +140,12 @@ impl Router {
             let timeout_ms = |node: ProcessId| self.links[node].timeout_ms(OPINION_MS).min(MAX_OPINION_MS);
             // With one of three voters down, the log would wait for the same follower, and twice as long.
             let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
-            let is_needed = voters == 3
-                && members.iter().any(|&node| self.links[node].down)
-                && pending.tally.silent().any(|node| !self.links[node].down);
-            let wait_ms =
-                if is_needed { MAX_STRETCH_MS } else { timeout_ms(leader).max(lessor.map_or(0, timeout_ms)) };
+            let mut wait_ms = timeout_ms(leader).max(lessor.map_or(0, timeout_ms));
+            if voters == 3 && members.iter().any(|&node| self.links[node].down) {
+                let needed = pending.tally.silent().filter(|&node| !self.links[node].down);
+                let slow_ms = needed.map(|node| self.leases.round_trip_ms(node) * 3 / 2).max().unwrap_or(0);
+                wait_ms = wait_ms.max(slow_ms.min(MAX_STRETCH_MS));
+            }
             if pending.stage == Stage::Sent(leader) && now.steady_ms < pending.sent_ms + wait_ms {
                 self.claimed.push_back((now.steady_ms, number));
                 continue;
