@@ -101,6 +101,23 @@ fn a_node_remembers_through_a_loss_of_power_that_it_has_closed_a_beat() {
 }
 
 #[test]
+fn a_node_remembers_through_a_loss_of_power_a_beat_that_only_its_log_has() {
+    let mut fed = Fed::new(3, 1);
+    let [_, follower, _] = fed.voters();
+    fed.slow_checkpoints.insert(follower);
+    fed.lose(move |sent| sent.from.id == follower && matches!(sent.message, Message::Replica(_)));
+    let begun = fed.close_only_at(follower);
+    fed.run(TICK_MS);
+    fed.lose_power(follower);
+    fed.slow_checkpoints.clear();
+    fed.lose(|_| false);
+    fed.start(follower);
+    fed.settle();
+    fed.write("k");
+    assert_eq!(fed.next_sealed().beat, begun);
+}
+
+#[test]
 fn a_node_says_that_it_has_closed_only_once_that_is_on_its_disk() {
     let mut fed = Fed::new(3, 1);
     let (voters, beat) = (fed.voters(), fed.last.as_ref().unwrap().beat);
@@ -185,6 +202,19 @@ fn a_follower_that_has_promised_a_write_and_not_applied_it_holds_its_beat_open()
     fed.lose(|_| false);
     fed.twist = Box::new(hiding(liar));
     assert_eq!(fed.whole(), ["k=v"]);
+}
+
+#[test]
+fn one_voter_that_tells_of_a_write_holds_its_beat_open_against_a_liar() {
+    let mut fed = Fed::new(3, 1);
+    let [liar, unheard, _] = fed.voters();
+    fed.write("k");
+    let written_ms = fed.now.unix_ms;
+    fed.twist = Box::new(move |sent| hiding(liar)(sent).filter(|it| !it.touches(unheard)));
+    fed.feed_for(5_000);
+    assert!(fed.last.as_ref().unwrap().closed_ms <= written_ms, "a later beat has closed without it");
+    fed.twist = Box::new(hiding(liar));
+    assert_eq!(fed.whole(), ["k=k"]);
 }
 
 #[test]
