@@ -11,3 +11,5 @@
 **Test.** `large_deletes_wait_for_a_full_follower_that_is_slow_but_not_for_one_that_has_stopped`, and the script of this name, which held in 2 runs of 2.
 
 **Cost.** In that script the range took 498 and 666 deletes, where it had taken 1,999. A liar that acknowledges slowly can slow large deletes on full disks.
+
+**A wrong turn.** The scenario's first form passed without the fix too, since it looked after half a second. After 1.5 s, 36 of its 40 deletes are answered without the fix, and 9 with it.

@@ -289,11 +289,11 @@ fn large_deletes_wait_for_a_full_follower_that_is_slow_but_not_for_one_that_has_
     cluster.settle();
     let voters @ [.., slow] = cluster.voters();
     send_large_deletes(&mut cluster, &voters);
-    (cluster.slow_checkpoints, cluster.slow_logs) = (Default::default(), [slow].into());
-    cluster.run(500);
+    cluster.slow_checkpoints = [slow].into();
     let mut answered = 0;
-    while cluster.poll_result(0).is_some() {
-        answered += 1;
+    for _ in 0..15 {
+        cluster.run(100);
+        answered += std::iter::from_fn(|| cluster.poll_result(0)).map(Result::unwrap).count();
     }
     assert!(answered < LARGE_DELETES / 2, "{answered} have left it behind");
     (answered..LARGE_DELETES).for_each(|_| assert!(cluster.await_result(0).is_ok()));
