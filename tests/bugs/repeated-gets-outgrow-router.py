@@ -38,6 +38,6 @@ with Cluster(nodes=3, racks=3, ranges=1, memory="256MiB", dead_after="10m") as c
         verdict(False, "the router has ended")
     peak = peak_mib(c.processes["router1"]["pid"])
     verdict(
-        peak < int(os.environ.get("MOST_MIB", 1536)),
+        peak < min(1536, int(os.environ.get("MOST_MIB", 1536))),
         f"the router took {peak} MiB, and itself counts {buffered_mib(own)} MiB against its bound of 512",
     )

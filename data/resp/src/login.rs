@@ -24,6 +24,8 @@ pub(crate) struct Login {
     pub(crate) protocol: Protocol,
     name: Option<Bytes>,
     pub(crate) library: Library,
+    /// Whether the client has named its library, which is otherwise a guess.
+    pub(crate) is_named: bool,
     /// The edition of the service's users against which `user` was last checked.
     users_edition: u64,
     pub(crate) lapse: Lapse,
@@ -59,8 +61,8 @@ impl Login {
     }
 
     pub(crate) fn reset(&mut self) {
-        let Self { address, library, lapse, trusted_ms, .. } = *self;
-        *self = Self { address, library, lapse, trusted_ms, ..Self::new(self.id) };
+        let Self { address, library, is_named, lapse, trusted_ms, .. } = *self;
+        *self = Self { address, library, is_named, lapse, trusted_ms, ..Self::new(self.id) };
     }
 
     /// Takes on the user's new rights, or logs them out if their password no longer holds. If the users have changed under
@@ -146,7 +148,7 @@ impl Login {
             LoginRequest::GetName => self.user().map(|_| self.name.clone().filter(|n| !n.is_empty()).into()),
             LoginRequest::Library(name) => {
                 self.user()?;
-                self.library = Library::named(&name);
+                (self.library, self.is_named) = (Library::named(&name), true);
                 Ok(Frame::OK)
             }
             LoginRequest::Version(version) => {

@@ -313,11 +313,13 @@ impl Session {
             && self.output.len() + bytes > left_ms as usize * SLOW_LINK_BYTES_PER_MS
     }
 
-    /// Whether its client would have timed out by now, if it were still writing a pipeline that it had begun by `since_ms`.
+    /// Whether its client is only guessed to be go-redis, and that would have given up on a pipeline that it had begun by
+    /// `since_ms`. It has one timeout to write, and another to read.
     pub fn is_past_writing(&self, since_ms: Millis, now_ms: Millis) -> bool {
         self.login.library.times_whole_pipelines()
             && !self.parser.is_midway()
-            && now_ms + self.login.library.earlier_ms() >= since_ms + CLIENT_TIMEOUT_MS
+            && !self.login.is_named
+            && now_ms >= since_ms + 2 * CLIENT_TIMEOUT_MS
     }
 
     /// Whether its client may send more before it has read the reply to a write.

@@ -616,16 +616,18 @@ fn a_stop_gives_up_on_a_client_that_takes_nothing_from_the_socket() {
 /// ioredis 5 is taken for an old go-redis, but its callers share a connection and wait for no one else's reply.
 #[test]
 fn a_stop_ends_a_connection_that_never_pauses_once_go_redis_would_have_timed_out() {
-    for (request, is_ended) in [("GET a\r\n", true), ("a\r\nGET ", false)] {
-        let mut pair = Pair::of("go-redis(,go1.26)", "9.0.0");
-        pair.send(if is_ended { "" } else { "GET " });
+    for (is_named, is_midway) in [(false, false), (false, true), (true, false)] {
+        let mut pair = if is_named { Pair::of("go-redis(,go1.26)", "9.24.1") } else { Pair::new() };
+        pair.send("RESET\r\nauth sesame\r\n");
+        pair.send(if is_midway { "GET " } else { "" });
+        pair.turn(0);
         pair.connection.stop(0);
-        for now_ms in (0..=5_000).step_by(100) {
-            assert!(pair.connection.takes_input() || now_ms > 4_000);
-            pair.send(request);
+        for now_ms in (0..=12_000).step_by(100) {
+            assert!(pair.connection.takes_input() || now_ms > 11_000, "at {now_ms} ms");
+            pair.send(if is_midway { "a\r\nGET " } else { "GET a\r\n" });
             pair.turn(now_ms);
         }
-        assert_eq!(pair.connection.takes_input(), !is_ended);
+        assert_eq!(pair.connection.takes_input(), is_named || is_midway);
     }
 }
 
