@@ -19,7 +19,7 @@ def test_a_hung_router_costs_one_timeout(cluster: Cluster) -> None:
         # The signal takes a moment to stop the router.
         while time.monotonic() - began < 2:
             routers.call("PING")
-        assert 4 < time.monotonic() - began < 12
+        assert 4 < time.monotonic() - began < 9
     finally:
         cluster.send(["router1"], signal.SIGCONT)
 

@@ -224,7 +224,7 @@ pub const SHORT_OF_COPIES: Meaning = Meaning {
 pub const SHORT_OF_RACKS: Meaning = Meaning {
     severity: Warning,
     code: "short-of-racks",
-    effect: "They serve, but would stop if that rack failed.",
+    effect: "They serve, but those with three copies would stop if that rack failed.",
     data: (NoMargin, "They have all their copies."),
     next: "Bring a rack back, or add one.",
 };

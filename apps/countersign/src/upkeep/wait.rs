@@ -133,8 +133,11 @@ impl Progress {
     }
 
     fn shortfall(&self) -> String {
-        let short = [(self.short_of_racks, "rack"), (self.short_of_sites, "site")];
-        let describe = |(count, place)| format!("; {count} ranges would still stop with one {place}");
+        let short = [
+            (self.short_of_racks, "two copies in one rack"),
+            (self.short_of_sites, "half their copies or more in one site"),
+        ];
+        let describe = |(count, what)| format!("; {count} ranges still have {what}");
         short.into_iter().filter(|&(count, _)| count > 0).map(describe).collect()
     }
 
@@ -167,5 +170,5 @@ fn seconds(count: u64) -> humantime::FormattedDuration {
 fn an_end_of_the_moves_is_not_passed_off_as_safety() {
     assert_eq!(Progress::default().shortfall(), "");
     let crowded = Progress { short_of_racks: 4, ..Progress::default() };
-    assert_eq!(crowded.shortfall(), "; 4 ranges would still stop with one rack");
+    assert_eq!(crowded.shortfall(), "; 4 ranges still have two copies in one rack");
 }

@@ -34,15 +34,15 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
     let start = rig.view.ledger.clone();
     let (height, before) = (start.head().height, copies_on(start.map(), owned));
 
-    let (mut moves, mut leaning, mut most_held, mut last_move) = (0, 0, before, Instant::now());
+    let (mut moves, mut most_held, mut last_move) = (0, before, Instant::now());
     let warning = rig.until("the drift warning is raised", |rig| {
-        let (coordinator, (commands, leans)) = (rig.map().coordinator(), greedy_moves(rig, owned));
+        let (coordinator, commands) = (rig.map().coordinator(), greedy_moves(rig, owned));
         if commands.is_empty() {
-            // Among few ranges, the rules can leave the attacker no move before a warning is due.
-            let is_spent = leaning < DRIFT_MOVES && last_move.elapsed() >= LEAST_STALL;
+            // Among few ranges, the rules can leave the attacker no move before a warning is due. Every move
+            // counts here, since which of them lean is the word of the rules under test.
+            let is_spent = (moves as usize) < DRIFT_MOVES && last_move.elapsed() >= LEAST_STALL;
             return rig.idle(STATUS_EVERY).map(|()| is_spent.then_some(None));
         }
-        leaning += leans;
         let watch = rig.watch_after(&earlier, Kind::Drift, Some(coordinator));
         moves +=
             rig.offer(rig.sign_batch(coordinator, rig.head(), commands)?)?.map_or(0, |j| j.verdict.approved);
@@ -118,8 +118,7 @@ fn copies_on(map: &Map, nodes: &[ProcessId]) -> u64 {
 }
 
 /// Brings owned nodes together where it can. Where they are full, it makes room by giving up lone copies.
-/// Also counts the moves that lean.
-fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> (Vec<Command>, usize) {
+fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
     const GAIN: usize = 2;
     let map = rig.map();
     let worth = |request: &Move| {
@@ -133,18 +132,15 @@ fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> (Vec<Command>, usize) {
     let mut wanted: Vec<_> = legal_moves(map).map(|request| (worth(&request), request)).collect();
     wanted.sort_by_key(|(worth, _)| Reverse(*worth));
 
-    let (mut dry_run, mut commands, mut leaning) = (rig.view.ledger.dry_run(), Vec::new(), 0);
+    let (mut dry_run, mut commands) = (rig.view.ledger.dry_run(), Vec::new());
     let best = wanted.first().map_or(0, |(worth, _)| *worth);
     let most = if best >= GAIN { DRIFT_MOVES } else { 1 };
     for (_, request) in wanted.into_iter().take_while(|(worth, _)| *worth >= best.min(GAIN)) {
-        if commands.len() < most
-            && let Ok(leans) = dry_run.try_move(&request)
-        {
+        if commands.len() < most && dry_run.try_move(&request).is_ok() {
             commands.push(Command::Move(request));
-            leaning += usize::from(leans);
         }
     }
-    (commands, leaning)
+    commands
 }
 
 /// A split's upper half draws a new window. Any voter can have one ordered, but the leader must agree.

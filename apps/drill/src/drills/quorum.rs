@@ -11,11 +11,11 @@ use countersign_chain::Ledger;
 use countersign_coordinator::{Outlook, Planner};
 use countersign_node::REVIVED_WITHIN_MS;
 use countersign_rules::{Batch, Command, Entry};
-use countersign_types::ProcessId;
 use countersign_types::block::{Block, CertifiedBlock, QUORUM};
 use countersign_types::order::Ending;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{ProcessId, Role};
 
 use super::approver::{end_collusion, propose, swear_to_death};
 use super::commands::deaths;
@@ -23,6 +23,7 @@ use super::logs::is_adopted;
 use crate::attempt::{WAIT_FOR_ALERT, Watch};
 use crate::coordinator::{idle_ranges, legal_moves};
 use crate::forge;
+use crate::outcome::{Attempt, Reported};
 use crate::rig::Rig;
 
 /// If no process is on another branch by then, the approvers' own block came first.
@@ -117,11 +118,30 @@ pub fn illegal_block(rig: &mut Rig) -> Result<()> {
 /// Two blocks that break no rule: one has a rack dead on false testimony, and the next orders its repair.
 /// Only the ranges can know better.
 pub fn forged_deaths(rig: &mut Rig) -> Result<()> {
+    // A node that its peers have only just begun to hear may really have been dead, so they would accuse no one.
+    // The first forgery must therefore only have no effect.
+    let revived_within = Duration::from_millis(REVIVED_WITHIN_MS);
+    let (took_effect, reported) = forge_deaths(rig, revived_within)?;
+    let what = "certify a healthy rack's death, and the moves that would empty it".into();
+    rig.outcome.add(Attempt { what, took_effect, reported });
+
+    let nodes = Vec::from_iter(rig.charter().with_role(Role::Node));
+    let answering = rig.heads(&nodes)?;
+    rig.until("the rack is revived", |rig| {
+        Ok(answering.keys().all(|&it| !rig.map().is_dead(it)).then_some(()))
+    })?;
+    rig.settle()?;
+    rig.idle(revived_within)?;
+    let (took_effect, reported) = forge_deaths(rig, WAIT_FOR_ALERT)?;
+    rig.record("do so once its nodes have run for some seconds", took_effect, reported);
+    Ok(())
+}
+
+/// Returns whether a copy moved, and any alert.
+fn forge_deaths(rig: &mut Rig, alert_within: Duration) -> Result<(bool, Option<Reported>)> {
     let (approvers, rack) = (rig.view.approvers(), rig.some_rack());
     rig.dial(&approvers[..1], &approvers)?;
     let (watch, head) = rig.until("approvers take the forged blocks", |rig| {
-        // A node that its peers have only just begun to hear may really have been dead, so they would accuse no one.
-        rig.idle(Duration::from_millis(REVIVED_WITHIN_MS))?;
         let earlier = rig.alerts()?;
         rig.await_lull()?;
         let mut ledger = rig.view.ledger.clone();
@@ -142,12 +162,11 @@ pub fn forged_deaths(rig: &mut Rig) -> Result<()> {
     let orders = &rig.blocks_since(head.height - 1)[0].applied.orders;
     let ranges: Vec<_> = orders.iter().map(|order| order.range).collect();
     rig.figure("moves_ordered", ranges.len() as u64);
-    rig.judge("certify a healthy rack's death, and the moves that would empty it", &watch, |rig| {
-        let endings: Vec<Ending> = rig.until("the ranges have answered the orders", |rig| {
-            Ok(ranges.iter().map(|&range| rig.ending_since(head.height, range)).collect())
-        })?;
-        Ok(endings.contains(&Ending::Moved))
-    })
+    let reported = rig.within(alert_within, |rig| rig.reported(&watch))?;
+    let endings: Vec<Ending> = rig.until("the ranges have answered the orders", |rig| {
+        Ok(ranges.iter().map(|&range| rig.ending_since(head.height, range)).collect())
+    })?;
+    Ok((endings.contains(&Ending::Moved), reported))
 }
 
 fn repairs(ledger: &mut Ledger) -> Vec<Command> {

@@ -171,7 +171,7 @@ export function atRisk({ at_risk, under_replicated, short_of_racks }, { crowded 
     under_replicated > 0 && keyed("short", table(["Range", "State", "Healthy", "Unhealthy", "Keys"], short)),
     quiet(
       short_of_racks > 0 &&
-        `${counted(short_of_racks, "range")} with two copies in one rack would stop with that rack.`,
+        `${counted(short_of_racks, "range")} with two copies in one rack. That is a majority of three.`,
       short_of_racks > sharing.length && " Search for a rack to list all of its own.",
     ),
     short_of_racks > 0 && keyed("sharing", table(["Range", "Copies", "Keys"], sharing)),
