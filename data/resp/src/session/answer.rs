@@ -71,15 +71,16 @@ impl Session {
             .is_some_and(|it| it.began_ms(self.pace.paced_ms) + ANSWER_WITHIN_MS <= now_ms);
         let is_snapshot =
             |entry: &Entry| entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Snapshots { .. }));
-        self.lanes.unanswered().next().is_some_and(|it| is_late(it) || (is_next_late && is_snapshot(it)))
-            && (!is_flowing
-                || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
-                || self
-                    .parts
-                    .scattering
-                    .as_ref()
-                    .is_some_and(|it| it.writes && it.arrived_ms + ANSWER_WITHIN_MS <= now_ms)
-                || is_next_late)
+        self.lanes.unanswered().next().is_some_and(|it| {
+            is_late(it) || (is_next_late && is_snapshot(it)) || self.holds_up_too_much(it, now_ms)
+        }) && (!is_flowing
+            || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
+            || self
+                .parts
+                .scattering
+                .as_ref()
+                .is_some_and(|it| it.writes && it.arrived_ms + ANSWER_WITHIN_MS <= now_ms)
+            || is_next_late)
     }
 
     /// Replies that have waited for an earlier one have left the processor's caches, so several are fetched together.

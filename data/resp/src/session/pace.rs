@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use countersign_types::Millis;
 
 use super::room::Room;
-use super::{Admission, Session};
+use super::{Admission, ENTRY_BYTES, Session};
 use crate::lanes::Entry;
 use crate::limits::{
     ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS, LEAST_REQUEST_BYTES,
@@ -311,6 +311,20 @@ impl Session {
             && bytes >= SMALL_RESULT_BYTES
             && self.has_any_write()
             && self.output.len() + bytes > left_ms as usize * SLOW_LINK_BYTES_PER_MS
+    }
+
+    /// Whether the oldest request must end early, since the replies behind it need the rest of its time on a slow link.
+    pub(super) fn holds_up_too_much(&self, oldest: &Entry, clock_ms: Millis) -> bool {
+        let began_ms = self.pace.began_ms(oldest);
+        let reply_bytes =
+            |it: &Entry| (it.bytes as usize).saturating_sub(ENTRY_BYTES + it.writing_bytes as usize);
+        let behind_bytes =
+            || self.lanes.unanswered().filter(|it| !it.is_open()).map(reply_bytes).sum::<usize>();
+        self.login.library.times_whole_pipelines()
+            && self.has_any_write()
+            && clock_ms >= began_ms + STALLED_MS + self.login.library.earlier_ms()
+            && clock_ms + (behind_bytes() / SLOW_LINK_BYTES_PER_MS) as Millis
+                >= began_ms + ANSWER_WITHIN_MS + LATE_TRANSFER_MS
     }
 
     /// Whether its client is only guessed to be go-redis, and that would have given up on a pipeline that it had begun by

@@ -223,3 +223,24 @@ fn large_reads_that_a_stuck_one_has_held_up_give_way_to_the_reply_to_a_write() {
         assert!(replies.ends_with("$-1") && replies.starts_with("$-1 :1") == (write == "INCR a"));
     }
 }
+
+#[test]
+fn a_stuck_read_ends_early_if_the_replies_behind_it_need_the_time_to_reach_go_redis() {
+    let (small, large) = ("v".repeat(600), "v".repeat(1 << 20));
+    for (value, request, count, ended_ms) in [
+        (&small, "GET b", 4_000, 2_500),
+        (&large, "MULTI; INCR a; GET b; EXEC", 5, 1_000),
+        (&small, "GET b", 1, ANSWER_WITHIN_MS),
+    ] {
+        let mut world = World::new();
+        world.call_elsewhere(&format!("SET b {value}"));
+        world.call("CLIENT SETINFO LIB-NAME go-redis; CLIENT SETINFO LIB-VER 9.24.1");
+        world.send(&format!("GET down; INCR a{}", format!("; {request}").repeat(count)));
+        world.run_all_but("down");
+        world.run_commands();
+        world.wait_until(if count == 1 { ended_ms - 1 } else { 999 });
+        assert!(world.session.output().is_empty());
+        world.wait_until(ended_ms);
+        assert!(world.take_output().starts_with("-TRYAGAINLATER"), "{count} times {request}");
+    }
+}
