@@ -86,17 +86,20 @@ fn five_voters_keep_one_history_beside_a_liar_and_go_on_after_it() {
 
 #[test]
 fn three_voters_keep_one_history_however_many_fail_beside_the_liar() {
-    run(Cast::Three, TOGETHER_SEEDS..TOGETHER_SEEDS + 10_000);
+    let stuck = run(Cast::Three, TOGETHER_SEEDS..TOGETHER_SEEDS + 10_000);
+    assert!(stuck.len() <= 72, "more ranges stay stopped than were known to: {stuck:#?}");
 }
 
 #[test]
 fn five_voters_keep_one_history_however_many_fail_beside_the_liar() {
-    run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
+    let stuck = run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
+    assert!(stuck.len() <= 7, "more ranges stay stopped than were known to: {stuck:#?}");
 }
 
 #[test]
 fn a_move_keeps_one_history_however_many_fail_beside_the_liar() {
-    run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 3_000);
+    let stuck = run(Cast::Move, TOGETHER_SEEDS..TOGETHER_SEEDS + 3_000);
+    assert!(stuck.len() <= 25, "more ranges stay stopped than were known to: {stuck:#?}");
 }
 
 #[test]
@@ -137,9 +140,10 @@ fn known_issue_three_voters_go_on_once_the_liar_is_revoked() {
 
 #[test]
 fn a_liar_and_a_learner_replace_no_history_of_a_voter_that_approvers_have_lost() {
-    let seed = 8_589_935_595;
-    let outcome = outcome(Cast::Move, STRICT_SEEDS + seed, &range::plan(seed), false);
-    assert!(outcome.as_ref().err().is_none_or(|it| it == STUCK), "{outcome:?}");
+    for seed in [5_919, 8_589_935_595] {
+        let outcome = outcome(Cast::Move, STRICT_SEEDS + seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it == STUCK), "{seed}: {outcome:?}");
+    }
 }
 
 #[test]
