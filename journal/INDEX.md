@@ -32,7 +32,6 @@
 - [Tests that failed only sometimes](decisions/steady-tests.md). The cause of each, and checkpoints that are paced by merging.
 - [Stray messages, and one source's word](decisions/stray-messages.md). Screen every message for its key, its head and its question, and agree each shown field by itself.
 - [Cutting the manual](decisions/the-manual.md). A page keeps what a reader acts on or must believe, and the code keeps its own numbers.
-- [Fixes that are written and not applied](decisions/unapplied-fixes.md). Five patches, and what each still needs.
 - [What two faults, or trusted keys, can still lose](decisions/what-two-faults-can-lose.md). For each loss that the threat model admits: why no fix exists, or which is left to try. These are arguments, and none was modelled.
 - [Full disks, polls of voters and test clusters: what was merged](decisions/what-was-merged.md). The second voter's signature and the start of a role are now written once. Three wider merges each made the code longer, and are kept as patches.
 
@@ -262,6 +261,7 @@
 - [Performance between the releases](measurements/performance-between-releases.md). Figures of several builds up to and after `5afc9e75`, which the manual held until the last build was measured.
 - [Running the planted bugs of the store and of repair](measurements/planted-bugs-of-the-store.md). The store's tests caught all 14 of their bugs. Those of repair missed four of eight, and mending them found two faults of the product.
 - [Running every planted bug](measurements/planted-bugs.md). Which checks no longer catch their bugs, and why. **Later reversed in part.** The last run caught all 527 bugs, though 2 of its 601 trials missed and 3 did not end. No one whole run has passed.
+- [The promises under partitions, and with five copies](measurements/promises-under-partitions.md). The recorded load now meets cut links too. Three runs broke no promise.
 - [A rack's loss on one crowded machine fails requests](measurements/rack-loss-on-one-machine.md)
 - [Reading and replaying the feed](measurements/reading-and-replaying-the-feed.md). At 100,000 writes a second a record is readable within 1.5 s at p99. A restore replays 270,000 plain writes a second, but only 50,000 transfers.
 - [Reading the newest code, and staging what it suggested](measurements/reading-the-newest-code.md). No acknowledged write was lost and no value was wrong in 97,752 payments and 302 snapshots under 52 faults. A payment could get another client's `TAGFULL`, which is fixed. A resent `SNAPSHOT CREATE` leaves a snapshot open.
@@ -393,6 +393,7 @@
 - [One full follower failed a router's writes](bugs/clients/full-follower-blocks-renumbering.md)
 - [A payment that had been made got `TAGFULL` when it was repeated](bugs/clients/full-tag-refuses-repeat.md)
 - [Replies that a stuck read had held up made go-redis resend](bugs/clients/held-replies-make-go-redis-resend.md)
+- [Other replies behind a stuck read still made go-redis resend](bugs/clients/held-replies-still-make-go-redis-resend.md)
 - [A router whose disk hung accepted no new clients](bugs/clients/hung-disk-shuts-out-new-clients.md)
 - [A transaction of 2,601 keys was refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
@@ -455,6 +456,7 @@
 - [A log that was read slowly stalled all of a router's clients](bugs/clients/slow-log-stalls-router.md)
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
+- [A stop cut a slow pipeline of go-redis](bugs/clients/stop-cuts-slow-go-redis-pipeline.md)
 - [A stopping router refused a shared connection's commands for five minutes](bugs/clients/stop-never-ends-for-shared-connection.md)
 - [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
 - [A stopping router ignored a user's removal](bugs/clients/stopping-router-ignores-removal.md)
@@ -547,6 +549,7 @@
 - [Large deletes that freed nothing used up a full disk's reserve](bugs/disks/idle-deletes-use-up-reserve.md)
 - [An idle node with real data never noticed that its log had hung](bugs/disks/idle-hung-disk-with-data.md)
 - [A refill near the margin began again without end](bugs/disks/image-restarts-near-full.md)
+- [Commands of 7 MiB take a node of 128 MiB past its setting](bugs/disks/large-commands-memory.md)
 - [Long keys take a node past its `--memory`](bugs/disks/long-keys-memory.md)
 - [A node whose memory was lowered passes it as it replays its log](bugs/disks/long-log-memory.md)
 - [A lost page of replies kept a node from starting](bugs/disks/lost-page-stops-a-start.md)
@@ -615,6 +618,7 @@
 - [The lag read seconds when it was a minute, and `health` knew of no gap](bugs/feed/lag-and-gaps-unseen.md)
 - [A range that had absorbed hundreds lost records in every beat](bugs/feed/merged-range-loses-records.md)
 - [Mirrors still passed for the archive, and others' ids for its own](bugs/feed/mirrors-pass-for-the-archive.md)
+- [A false stamp from an earlier release still stops the feed](bugs/feed/old-false-stamp-stops-feed.md)
 - [An outage gave a gap for records that every node had](bugs/feed/outage-gives-false-gap.md)
 - [A user was shown a wider `DELRANGE` than had run](bugs/feed/purge-shown-too-wide.md)
 - [A range went back after two lost disks, and the feed had no gap](bugs/feed/range-goes-back-with-no-gap.md)

@@ -163,8 +163,22 @@ The fifth run had left 23 bugs open and named only 8 of them, so a driver of our
 The four sharpened, new or newly named tests each failed 10 times of 10 with the bug, and passed 10 of 10 without. The two scenarios did so with `COUNTERSIGN_LATE=1` too.
 At least six catches are a test that gave up waiting. A drill's bugs are planted together, so its catch does not show that each alone would be caught.
 
+## The tests' trials at `a226040d`
+
+`scripts/planted-bugs test unit` caught 518 of 527 trials, on a crowded machine. The simulator's 39 trials and the drills' were not run.
+
+| Missed | Finding | Now |
+|---|---|---|
+| `skip-replies`, `outcome-is-no-change` | Their scenarios pass with the bug. Why was not traced | Each has a unit test that catches it |
+| `set-replaced-past-a-read` | No `SET` is left out of a batch any more, so the edit changed nothing | `get-folded-past-a-write` breaks the same line, and a new test catches it |
+| `feed-least-due`, `feed-forgets-beat`, `standby-replays-twice` | Their tests had come to miss them | New cases catch each; the last was tried by hand |
+| `backup-ends-unfinished` | No verdict: its cluster found no program to start, probably while another trial built it | Not run again |
+| `flood-makes-a-node-sit-out` | The test on real processes missed it | Both unit tests caught it |
+| `leave-while-unfit` | | **Still missed** |
+
 ## What is left
 
+- **Since deposits, `leave-when-cut-off` and `lower-debts-before-meeting` escape their scenarios too.** Deposits may mask those guards. The other planted bugs of replication have not run since.
 - **The simulator is not known to catch `one-source-unsigned`,** and is no longer named for it. Seeds 0 to 1,999 and 4,000 to 4,999 of `disks` miss it at `767055c1`, and the rest were not run. The simulator has no check that operators signed, so the source would have to be altered too. A scenario catches the bug.
 - `sweep-lost-to-dispute` names a scenario in place of the simulator, which needed 2,246 seeds.
 - With no bug, seeds 1233 and 4724 of `disks` fail: [a copy takes a second image](../bugs/command-log/image-after-a-replaced-approver.md).
