@@ -163,6 +163,11 @@ impl Leader {
         self.is_ready(node) && self.matched(node) >= index
     }
 
+    /// The most that any follower has said that it has committed.
+    pub fn followers_commit(&self) -> Index {
+        self.followers.iter().map(|it| it.commit).max().unwrap_or(0)
+    }
+
     /// Has the new entries written.
     pub fn flush<C: Change>(&mut self, state: &State<C>, out: &mut impl Outputs) {
         let last = state.log.last_link();

@@ -289,6 +289,12 @@ impl<C: Change> Raft<C> {
         self.leader().is_some_and(|leader| leader.holds(node, index))
     }
 
+    /// Whether no other voter is known to have committed an entry that some voter lacks.
+    pub fn commits_alone(&self) -> bool {
+        self.leader().map_or(self.state.accounts.leader_commit, Leader::followers_commit)
+            <= self.held_by_all()
+    }
+
     pub fn is_transferring(&self) -> bool {
         self.leader().is_some_and(Leader::is_transferring)
     }

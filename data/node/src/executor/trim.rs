@@ -19,7 +19,9 @@ impl Executor {
         if held >= wanted {
             return true;
         }
-        let (indexes, is_sole) = ((held, wanted, copy.applied()), copy.is_sole_holder(env));
+        // A voter that has withdrawn holds entries, but can give neither those nor an image to the third voter.
+        let is_sole = copy.is_sole_holder(env) || copy.raft.commits_alone();
+        let indexes = (held, wanted, copy.applied());
         while insists || env.budgets.allows(Class::Upkeep) {
             if !missed.keep((range, copy.raft.log()), indexes, (replica.pin(), is_sole), &mut **store, env) {
                 return true;

@@ -1,14 +1,17 @@
 //! Of two nodes that cannot hear each other at most one goes on alone, and honest ranges serve all the same.
 
-use countersign_types::command::Route;
+use countersign_types::command::{Op, Route};
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::health::{HealthMessage, Need, Rivals};
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::Body;
 use countersign_types::{Message, Millis, ProcessId, Role};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
-use crate::cluster::{Cluster, FIRST, Sent};
+use crate::altered::bodies;
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
 
 /// Every start is long past.
 fn steady(nodes: usize, ranges: usize) -> Cluster {
@@ -63,6 +66,28 @@ fn no_two_nodes_are_ever_without_each_other_whichever_links_between_nodes_are_cu
     }
 }
 
+/// Each end has one approver away, so it needs only two, and at first it misses a second.
+#[test]
+#[should_panic(expected = "both go on alone")]
+fn known_issue_only_one_end_of_a_cut_goes_on_once_both_hear_two_approvers_in_common() {
+    let mut cluster = steady(3, 1);
+    let ([_, one, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    let mut cuts = vec![[one, other], [one, approvers[1]], [other, approvers[0]]];
+    for router in cluster.with_role(Role::Router) {
+        cuts.extend([[router, approvers[0]], [router, approvers[1]]]);
+    }
+    let at_first = [&cuts[..], &[[one, approvers[3]], [other, approvers[2]]]].concat();
+    for cuts in [at_first, cuts] {
+        cluster.lose(move |sent| cuts.iter().any(|ends| ends.iter().all(|&end| sent.touches(end))));
+        for _ in 0..5 {
+            cluster.write("k");
+            cluster.run(1_000);
+        }
+    }
+    let is_without = |node, peer| cluster.node(node).unwrap().is_without(peer);
+    assert!(!(is_without(one, other) && is_without(other, one)), "both go on alone");
+}
+
 #[test]
 fn a_range_serves_while_any_one_link_is_cut_and_when_either_end_then_dies() {
     for (third, dies) in (0..3).flat_map(|third| [(third, 1), (third, 2)]) {
@@ -76,6 +101,33 @@ fn a_range_serves_while_any_one_link_is_cut_and_when_either_end_then_dies() {
         }
         cluster.crash(ends[0]);
         assert_serves_within(&mut cluster, 3_000);
+    }
+}
+
+/// The entries are more than a node has room for, and the one end lacks them.
+#[test]
+fn a_range_serves_when_the_leader_at_one_end_of_a_cut_withdraws_with_entries_on_their_way() {
+    for (place, is_both_ways) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut cluster = steady(3, 3);
+        let (leader, end) = (cluster.voters()[0], cluster.voters()[place]);
+        let is_cut = move |it: &Sent| it.touches(leader) && it.touches(end) && (is_both_ways || it.to == end);
+        let has_entries = |it: &Body| match it {
+            Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) => {
+                !slice.entries.bytes().is_empty()
+            }
+            _ => matches!(it, Body::Missed { .. }),
+        };
+        // So the other end's claim comes first, and the next leader commits before that end has caught up.
+        cluster.lose(move |it| {
+            let is_late = it.to == end && bodies(it).iter().any(has_entries);
+            is_cut(it) || is_late || (it.from.id == leader && is_claim(it))
+        });
+        cluster.submit(0, Op::Set { key: bytes("a"), value: bytes(&"x".repeat(4 * cluster.log_bytes)) });
+        cluster.submit(1, Op::Set { key: bytes("z"), value: bytes("z") });
+        cluster.run(3_000);
+        cluster.lose(is_cut);
+        cluster.run(10_000);
+        cluster.write("a");
     }
 }
 
