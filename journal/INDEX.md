@@ -794,6 +794,7 @@
 
 - [An entry that was altered in memory was reported as a fork](bugs/replication/altered-entry-looks-forked.md)
 - [A busy follower and its leader flooded each other](bugs/replication/busy-follower-floods-its-leader.md)
+- [A copy dropped entries that only it had committed](bugs/replication/commits-alone.md)
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
 - [A voter that was cut from a leaving one stayed in the move](bugs/replication/cut-from-the-leaving-voter.md)
 - [A cut stopped honest ranges while approvers were down or parted](bugs/replication/cut-link-beside-few-approvers.md)
