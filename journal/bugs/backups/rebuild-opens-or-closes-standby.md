@@ -15,3 +15,5 @@
 **With no copy left of any range,** no node knows that it was a standby, and the rebuild opened it (`standby-with-no-copy-opened-by-rebuild`). Heartbeats now say whether a node has a standby's copy, and approvers keep a lost node's last. If they have restarted too, the tool cannot tell, and asks. The test is `with_no_copy_left_only_the_lost_nodes_last_word_shows_that_it_was_no_standby`.
 
 **What failed.** The first fix learnt of the standby only from leaders' reports, and its tester took every range's majority away (`leaderless-standby-opened-by-rebuild`). The surviving copies now say so too.
+
+**Left.** That script held in its one run after the fix, but later failed 6 runs of 7 on optimised programs. It kills the copies at once, so approvers have probably yet to hear that they follow. That is not traced.
