@@ -42,10 +42,11 @@ pub fn handle_notes(
         room,
         |note| use_of(&note.body),
         |executor, note: Note<Usual>, encoded| {
-            if !deliver_usual(executor, from, &note) {
-                codec::decode(encoded).into_iter().for_each(|note| handle_note(executor, from, height, note));
+            if deliver_usual(executor, from, &note) {
+                return 1;
             }
-            1
+            codec::decode(encoded).into_iter().for_each(|note| handle_note(executor, from, height, note));
+            UNUSUAL_WORK
         },
     );
     let rest = read(

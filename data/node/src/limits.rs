@@ -121,6 +121,8 @@ pub const TURN_FETCHED_BYTES: usize = 4 << 20;
 /// The work that one node's notes may begin in a turn, and that one run of its entries may take.
 pub const NOTES_WORK: usize = 16_384;
 pub const NOTE_BYTES_PER_WORK: usize = 256;
+/// A note that must be decoded whole, and whose sender may have to be looked up in the map.
+pub const UNUSUAL_WORK: usize = 4;
 /// Setting aside one entry that is being replaced.
 pub const KEEP_WORK: usize = 4;
 /// A step of a dispute goes through all that are open, or all the sessions.

@@ -18,7 +18,7 @@ pub fn work(body: &Body) -> usize {
         | Body::Elapsed(_)
         | Body::AskOutlived(_)
         | Body::Outlived(_) => SIGNATURE_WORK,
-        _ => 1,
+        _ => UNUSUAL_WORK,
     }
 }
 
@@ -27,9 +27,16 @@ pub fn is_oversized(note: &Note, bytes: usize) -> bool {
     matches!(note.body, Body::Listing(_)) && bytes > MAX_LISTING_BYTES
 }
 
-/// Each batch is with its sender's height in the command log.
 #[derive(Default)]
-pub struct Unread(BTreeMap<ProcessId, VecDeque<(Height, Packed<Note>)>>);
+pub struct Unread(BTreeMap<ProcessId, Waiting>);
+
+#[derive(Default)]
+struct Waiting {
+    /// Each is with its sender's height in the command log.
+    batches: VecDeque<(Height, Packed<Note>)>,
+    /// Whether the sender has had this turn's room already.
+    has_had_turn: bool,
+}
 
 impl Unread {
     pub fn is_empty(&self) -> bool {
@@ -52,7 +59,8 @@ impl Unread {
 
     /// They are lost if too many wait already.
     fn push(&mut self, from: ProcessId, height: Height, notes: Packed<Note>) {
-        let batches = self.0.entry(from).or_default();
+        let has_had_turn = || Waiting { has_had_turn: true, ..Waiting::default() };
+        let batches = &mut self.0.entry(from).or_insert_with(has_had_turn).batches;
         if batches.len() < UNREAD_BATCHES
             && batches.iter().map(|(_, it)| it.bytes().len()).sum::<usize>() < UNREAD_BYTES
         {
@@ -66,7 +74,10 @@ impl Unread {
         &mut self,
         mut read: impl FnMut((ProcessId, Height), &Packed<Note>, &mut usize) -> Packed<Note>,
     ) {
-        self.0.retain(|&from, batches| {
+        self.0.retain(|&from, Waiting { batches, has_had_turn }| {
+            if std::mem::take(has_had_turn) {
+                return true;
+            }
             let mut room = NOTES_WORK;
             while let Some((height, notes)) = batches.pop_front() {
                 let rest = read((from, height), &notes, &mut room);

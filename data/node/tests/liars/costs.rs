@@ -133,3 +133,17 @@ fn a_copy_that_can_take_no_entries_does_not_acknowledge_at_every_offer() {
     };
     assert_eq!(answers.iter().filter(acknowledges).count(), 1, "{answers:?}");
 }
+
+/// Each is decoded twice and looked up in the map, so it costs several times what a heartbeat does.
+#[test]
+fn appends_for_a_copy_that_is_not_here_are_read_4096_to_a_turn() {
+    let mut rig = Rig::with_data();
+    let (leader, after) = (rig.shape.voters[1], rig.copy().last);
+    let slice = Slice { after, entries: Default::default(), commit: 0, held: 0, oldest: false };
+    let body = Body::Raft(RaftMessage::Append(slice));
+    let note = Note { range: RangeId(999), from: leader.copy, to: leader.copy, term: 1, body };
+    let (head, notes) = (rig.node.chain().head(), vec![note; 8 * 4_096].into_iter().collect());
+    let flood = ReplicaMessage::Notes { head, starts: Between::default(), notes, beat: Default::default() };
+    rig.send(leader.node, flood);
+    assert_eq!(1 + rig.drain(), 8);
+}
