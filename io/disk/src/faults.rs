@@ -8,6 +8,8 @@ use std::{fs, io, thread};
 pub const FAIL_SYNC: &str = "fail-sync";
 /// Syncs wait while this file exists.
 pub const HANG_SYNC: &str = "hang-sync";
+/// Renames wait while this file exists, and say so in it.
+pub const HANG_RENAME: &str = "hang-rename";
 /// The disk counts as nearly full while this file exists.
 pub const NEARLY_FULL: &str = "nearly-full";
 /// No file can be created while this file exists.
@@ -41,6 +43,15 @@ pub fn before_sync(dir: &Path) -> io::Result<()> {
         return Err(io::Error::other("injected sync failure"));
     }
     Ok(())
+}
+
+pub fn before_rename(dir: &Path) {
+    if is_set(dir, HANG_RENAME) {
+        fs::write(dir.join(HANG_RENAME), "waiting").ok();
+    }
+    while is_set(dir, HANG_RENAME) {
+        thread::sleep(Duration::from_millis(5));
+    }
 }
 
 pub fn before_create(dir: &Path) -> io::Result<()> {

@@ -143,6 +143,7 @@ impl Folder {
     }
 
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        faults::before_rename(&self.disk.dir);
         self.disk.fs.rename(&self.path(from), &self.path(to))
     }
 

@@ -14,4 +14,4 @@
 
 **Cost.** A purge waits for up to a tick more, and behind a checkpoint of the map that is being written.
 
-**Left.** The background writer holds a lock over its rename. If that call hangs, the next file to be saved still stops the thread.
+**Later.** [A rename that hung](hung-rename-stops-router.md) still stopped the thread.

@@ -83,6 +83,8 @@ struct Shared {
     lists: Mutex<Lists>,
     /// The newest contents given to `replace_later`, until they are in place.
     later: Mutex<BTreeMap<String, Bytes>>,
+    /// Held over the rename that puts one in place. That may hang, so only calls that wait for the disk anyway take it.
+    renaming: Mutex<()>,
     /// Whether one of them has been put in place, and its name has yet to be synced.
     has_unsynced_name: AtomicBool,
     on_failure: OnceLock<fn(DiskError)>,
@@ -118,15 +120,18 @@ impl Shared {
     fn write_later(&self, name: &str, contents: &Bytes) -> io::Result<()> {
         let draft = file_name(name, LATER)?;
         self.folder.write_checked(&draft, contents)?;
-        let mut later = lock(&self.later);
+        let renaming = lock(&self.renaming);
         // If the entry is gone, `replace` has written something newer meanwhile.
-        let Some(newest) = later.get(name) else { return self.folder.remove(&draft) };
+        if !lock(&self.later).contains_key(name) {
+            return self.folder.remove(&draft);
+        }
         self.folder.rename(&draft, &file_name(name, FILE)?)?;
         self.has_unsynced_name.store(true, SeqCst);
-        if newest == contents {
+        let mut later = lock(&self.later);
+        if later.get(name) == Some(contents) {
             later.remove(name);
         }
-        drop(later);
+        drop((later, renaming));
         self.folder.sync_names().map(|()| self.has_unsynced_name.store(false, SeqCst))
     }
 }
@@ -151,6 +156,7 @@ impl DirFiles {
             reserve: Reserve::new(disk),
             lists: Mutex::default(),
             later: Mutex::default(),
+            renaming: Mutex::default(),
             has_unsynced_name: AtomicBool::new(false),
             on_failure: OnceLock::new(),
         });
@@ -218,7 +224,9 @@ impl Files for DirFiles {
 
     fn replace(&mut self, name: &str, contents: &[u8]) -> Result<(), DiskError> {
         let _lists = lock(&self.shared.lists);
+        let renaming = lock(&self.shared.renaming);
         lock(&self.shared.later).remove(name);
+        drop(renaming);
         self.with_file(name, |folder, file| folder.replace_checked(file, contents))
     }
 
@@ -227,10 +235,9 @@ impl Files for DirFiles {
         self.writer.thread().unpark();
     }
 
-    /// The lock is held over a rename, which may hang.
     fn is_replacing(&mut self, name: &str) -> bool {
-        let is_replacing = !self.shared.later.try_lock().is_ok_and(|later| !later.contains_key(name))
-            || self.shared.has_unsynced_name.load(SeqCst);
+        let is_replacing =
+            lock(&self.shared.later).contains_key(name) || self.shared.has_unsynced_name.load(SeqCst);
         if is_replacing && self.woken_at.is_none_or(|at| at.elapsed() >= REPLACE_AGAIN_AFTER) {
             self.woken_at = Some(Instant::now());
             self.writer.thread().unpark();

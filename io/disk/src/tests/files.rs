@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::*;
 use crate::DirFiles;
-use crate::faults::{FAIL_SYNC, NO_SPACE};
+use crate::faults::{FAIL_SYNC, HANG_RENAME, NO_SPACE};
 
 #[test]
 fn files_agree_with_the_model() {
@@ -107,6 +107,24 @@ fn a_failed_sync_in_the_background_is_told_to_the_owner_but_a_full_disk_is_not()
         drop(files);
         assert_eq!(FAILURES.lock().unwrap().len().min(1), count, "{fault}");
     }
+}
+
+#[test]
+fn a_rename_that_hangs_in_the_background_holds_up_no_call_that_need_not_wait() {
+    let dir = with_three_records();
+    let (mut files, hang) = (DirFiles::open(disk(dir.path())).unwrap(), dir.path().join(HANG_RENAME));
+    File::create(&hang).unwrap();
+    files.replace_later("vote", b"older".into());
+    wait_until(|| size(&hang) > 0);
+    let owner = thread::spawn(move || {
+        files.replace_later("vote", b"newer".into());
+        assert!(files.is_replacing("vote") && files.read("vote") == Ok(Some(b"newer".into())));
+        files
+    });
+    wait_until(|| owner.is_finished());
+    fs::remove_file(hang).unwrap();
+    drop(owner.join().unwrap());
+    assert_eq!(DirFiles::open(disk(dir.path())).unwrap().read("vote"), Ok(Some(b"newer".into())));
 }
 
 #[test]
