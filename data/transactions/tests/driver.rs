@@ -1,7 +1,7 @@
 //! What the driver asks of its router, step by step.
 
 use countersign_transactions::{Driver, Ranges};
-use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Effect, Fault, Glimpse, Mark, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::transaction::{Ask, TagStep, Told};
@@ -267,4 +267,47 @@ fn a_date_that_was_once_ahead_makes_no_later_command_younger() {
     assert!(
         matches!(rig.asked.0.last(), Some((_, TagStep { ask: Ask::Lock(lock), .. })) if lock.since == 5_000)
     );
+}
+
+/// A reader's router, with a range for each key.
+#[derive(Default)]
+struct Reader(Vec<(u32, Command)>);
+
+impl Ranges for Reader {
+    fn submit(&mut self, _: Now, request: u32, command: Command, _: Millis) {
+        self.0.push((request, command));
+    }
+
+    fn is_doubted(&self, _: &[u8]) -> bool {
+        false
+    }
+
+    fn range_of(&self, key: &[u8]) -> RangeId {
+        RangeId(key[0].into())
+    }
+
+    fn may_lock(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+#[should_panic(expected = "the reader gets its values")]
+fn known_issue_a_readers_key_reads_two_keys_that_never_rest() {
+    let (mut driver, mut reader) = (Driver::default(), Reader::default());
+    let read = Command::One(Op::GetMany { keys: vec!["a".into(), "z".into()] });
+    driver.submit(&mut reader, NOW, (0, PATIENCE_MS), read);
+    for steady_ms in 0..PATIENCE_MS {
+        let (now, point) = (Now { steady_ms, ..NOW }, Mark { range: RangeId(0), index: steady_ms });
+        for (request, command) in std::mem::take(&mut reader.0) {
+            let values = vec![Value::List(vec![None])];
+            let reply = match command {
+                Command::Point { .. } => Reply::Mark(point),
+                _ => Reply::Glimpse(Glimpse { values, point, has_changed: true }.into()),
+            };
+            driver.absorb(&mut reader, now, request, Ok(reply.into()));
+        }
+        driver.advance(&mut reader, now);
+    }
+    assert_ne!(driver.poll_done().unwrap().1, Err(Failure::Contended), "the reader gets its values");
 }

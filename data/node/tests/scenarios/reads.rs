@@ -135,6 +135,20 @@ fn a_router_that_cannot_reach_the_third_copy_still_reads() {
     assert_eq!(cluster.router(0).counters().reads_through_log, 1);
 }
 
+/// Without that copy's lease, only the log shows that it has not gone on alone.
+#[test]
+#[should_panic(expected = "reads need no log")]
+fn known_issue_a_router_that_cannot_reach_the_third_copy_soon_reads_without_the_log() {
+    let mut cluster = Cluster::new(3, 1);
+    let (third, router) = (cluster.voters()[2], crate::transactions::first_router(&cluster));
+    cluster.write("k");
+    cluster.lose(move |sent| sent.touches(third) && sent.touches(router));
+    cluster.run(5_000);
+    let logged = cluster.router(0).counters().reads_through_log;
+    cluster.assert_holds("k");
+    assert_eq!(cluster.router(0).counters().reads_through_log, logged, "reads need no log");
+}
+
 /// Reads the key, and returns what `node` sends the router meanwhile, which the router never gets.
 fn overhear(
     cluster: &mut Cluster,

@@ -147,3 +147,20 @@ fn a_range_that_is_down_refuses_writes() {
         }
     }
 }
+
+/// A refusal does not say which attempt it is for, so this looks just like a leader that refuses the second and runs it.
+#[test]
+#[should_panic(expected = "an honest leader is not accused")]
+fn known_issue_a_leader_whose_refusal_arrives_twice_is_not_accused() {
+    let mut cluster = Cluster::new(3, 1);
+    let (_, answer) = intercept(&mut cluster, Outcome::Overloaded);
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Responses { .. })));
+    for _ in 0..60 {
+        cluster.deliver_again(std::slice::from_ref(&answer));
+        cluster.run(20);
+    }
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+    cluster.run(3_000);
+    assert!(!cluster.reported.contains(&Kind::FalseAnswer), "an honest leader is not accused");
+}

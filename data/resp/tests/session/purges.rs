@@ -105,3 +105,14 @@ fn a_purge_waits_until_the_router_has_saved_its_user() {
     assert_eq!(world.session.awaited_lines_are_written(&world.service), Some(true));
     assert_eq!(world.call("PING"), "+OK $-1 +PONG");
 }
+
+#[test]
+#[should_panic(expected = "the purge runs")]
+fn known_issue_a_router_whose_disk_hangs_still_purges() {
+    let mut world = world();
+    world.service.purgers = Some(Arc::new(Purgers::new(|| {})));
+    world.send("DELRANGE a c");
+    world.run_commands();
+    world.wait_until(countersign_resp::ANSWER_WITHIN_MS);
+    assert_eq!(world.take_output(), "+OK", "the purge runs");
+}

@@ -35,3 +35,32 @@ fn a_busy_range_still_answers_retries_while_another_keeps_their_router_waiting()
         assert_eq!(cluster.await_result(0).map(is_right), Ok(true), "in round {round}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a sound range has the reply")]
+fn known_issue_a_retry_gets_its_reply_after_many_large_ones_while_another_range_keeps_its_router_waiting() {
+    let mut cluster = two_ranges(3);
+    let router = first_router(&cluster);
+    let swap = |key, round| {
+        let value = vec![round; 256 << 10].into();
+        let (key, condition, answer) = (bytes(key), Condition::Always, Answer::Previous);
+        Command::One(Write::Set { key, value, condition, answer }.into())
+    };
+    cluster.ask(0, swap("{zenith}file", 0)).unwrap();
+    stop_at(&mut cluster, pay("1", 30), is_lock);
+    cluster.lost.clear();
+    cluster.lose(move |sent| sent.touches(router));
+    cluster.submit_command(0, swap("{zenith}first", 0));
+    let first = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&first);
+    cluster.deliver_all();
+    cluster.lose(|sent| carries(sent, is_lock));
+    for round in 1..100 {
+        cluster.submit_command(0, swap("{zenith}file", round));
+        cluster.deliver_all();
+        cluster.poll_result(0).unwrap().unwrap();
+    }
+    cluster.deliver_again(&first);
+    cluster.deliver_all();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Nil)), "a sound range has the reply");
+}

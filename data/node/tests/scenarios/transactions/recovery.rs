@@ -193,3 +193,14 @@ fn a_transaction_that_waits_for_a_range_that_is_down_lets_go_of_its_other_keys()
     assert!(await_no_locks(&mut cluster) < 1_000);
     assert_balances(&mut cluster, [100, 100]);
 }
+
+/// Only a router's key may finish a transaction. A reader, such as a backup, gets no snapshot while one is unfinished.
+#[test]
+#[should_panic(expected = "the payment is finished")]
+fn known_issue_a_dead_clients_payment_is_finished_while_no_router_runs() {
+    let mut cluster = unfinished();
+    cluster.with_role(Role::Router).into_iter().for_each(|router| cluster.crash(router));
+    cluster.heal();
+    cluster.run(20_000);
+    assert_eq!(lock_rows(&cluster), 0, "the payment is finished");
+}
