@@ -27,5 +27,4 @@ At first every key's line had the write's number. Those ten bytes made a crowd o
 
 ## Left open
 
-- A connection that closes early gets `UNKNOWN`, though the router soon learns the result.
 - A repeat under `ONCE` looks like the first attempt, since nodes give the same reply. The id shows that it is a repeat.

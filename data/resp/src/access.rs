@@ -20,7 +20,7 @@ use crate::limits::{
     USER_RECORDS,
 };
 use crate::turns::{Turn, Turns};
-use crate::{Outcome, Service, Ticket};
+use crate::{Outcome, Service};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -57,25 +57,12 @@ pub struct Record {
     pub id: Option<Bytes>,
 }
 
-/// What is to be logged if a closed connection's commands turn out to change write-once keys.
-#[derive(Debug, Default)]
-pub struct Denials(pub(crate) Vec<(Ticket, Record)>);
-
-impl Denials {
-    pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: &Outcome) {
-        service.note_unclaimed(result);
-        if changes_write_once_key(result) {
-            self.0.extract_if(.., |(own, _)| *own == ticket).for_each(|(_, record)| service.log(record));
-        }
-    }
-}
-
 pub(crate) fn changes_write_once_key(result: &Outcome) -> bool {
     result.as_ref().is_ok_and(|reply| reply.fault() == Some(Fault::WriteOnce))
 }
 
 /// A place among a [`Sink`]'s records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Position(pub u64);
 
 /// What a held write waits for.
@@ -178,6 +165,11 @@ pub trait Sink: Debug + Send + Sync {
         true
     }
 
+    /// How far that is so. It changes for as long as records are taken.
+    fn progress(&self) -> Position {
+        Position(0)
+    }
+
     /// Whether it takes records, but so many wait that further writes would use up their time behind them.
     fn is_behind(&self) -> bool {
         false
@@ -266,6 +258,10 @@ impl AccessLog {
 
     pub(crate) fn is_behind(&self) -> bool {
         self.sink.as_ref().is_some_and(|sink| sink.is_behind())
+    }
+
+    pub(crate) fn progress(&self) -> Position {
+        self.sink.as_ref().map(|sink| sink.progress()).unwrap_or_default()
     }
 
     pub(crate) fn has_written(&self, awaited: Awaited) -> bool {

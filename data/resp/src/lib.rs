@@ -52,5 +52,5 @@ pub use lanes::{Flight, Outcome, Ticket};
 pub use limits::{ANSWER_WITHIN_MS, HUNG_CLIENT_MS, ONE_PIECE_BYTES, SMALL_RESULT_BYTES};
 pub use purgers::Purgers;
 pub use service::Service;
-pub use session::{Admission, Session};
+pub use session::{Admission, Closed, Session};
 pub use user::{ANY_TAG, DEFAULT_USER, User};

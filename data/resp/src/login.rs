@@ -24,8 +24,8 @@ pub(crate) struct Login {
     pub(crate) protocol: Protocol,
     name: Option<Bytes>,
     pub(crate) library: Library,
-    /// Whether the client has named its library, which is otherwise a guess.
-    pub(crate) is_named: bool,
+    /// Whether the client has named its library, or has logged in as go-redis 9 does. One that says `auth` may be ioredis 5.
+    pub(crate) is_known: bool,
     /// The edition of the service's users against which `user` was last checked.
     users_edition: u64,
     pub(crate) lapse: Lapse,
@@ -61,8 +61,8 @@ impl Login {
     }
 
     pub(crate) fn reset(&mut self) {
-        let Self { address, library, is_named, lapse, trusted_ms, .. } = *self;
-        *self = Self { address, library, is_named, lapse, trusted_ms, ..Self::new(self.id) };
+        let Self { address, library, is_known, lapse, trusted_ms, .. } = *self;
+        *self = Self { address, library, is_known, lapse, trusted_ms, ..Self::new(self.id) };
     }
 
     /// Takes on the user's new rights, or logs them out if their password no longer holds. If the users have changed under
@@ -96,6 +96,12 @@ impl Login {
         if self.user.is_some() {
             self.trusted_ms = Some(now_ms);
         }
+    }
+
+    /// Takes the first word of a request that comes without a login.
+    pub(crate) fn guess_library(&mut self, word: Option<&[u8]>) {
+        self.library = self.library.logging_in_with(word);
+        self.is_known |= word == Some(b"hello");
     }
 
     pub(crate) fn end_recent_lapse(&mut self) {
@@ -148,7 +154,7 @@ impl Login {
             LoginRequest::GetName => self.user().map(|_| self.name.clone().filter(|n| !n.is_empty()).into()),
             LoginRequest::Library(name) => {
                 self.user()?;
-                (self.library, self.is_named) = (Library::named(&name), true);
+                (self.library, self.is_known) = (Library::named(&name), true);
                 Ok(Frame::OK)
             }
             LoginRequest::Version(version) => {

@@ -99,6 +99,10 @@ impl Outcomes {
         }
     }
 
+    pub(crate) fn awaits_reply(&self) -> bool {
+        self.known < self.writes.len()
+    }
+
     /// Gives the log the lines for which it has room.
     #[inline]
     pub(crate) fn give_lines(&mut self) {
@@ -120,7 +124,7 @@ impl Outcomes {
     }
 }
 
-/// A write whose connection closes before its reply has an unknown outcome.
+/// A write that has no result when its router exits has an unknown outcome.
 impl Drop for Outcomes {
     fn drop(&mut self) {
         if let Some(sink) = &self.sink {

@@ -195,7 +195,7 @@ impl Shard {
             self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
             self.unblocked.extend(connection.session.has_command().then_some(index));
         } else {
-            slot.denials.handle_result(&mut self.service, Ticket(tag as u32), &result);
+            slot.closed.handle_result(&mut self.service, Ticket(tag as u32), result);
         }
         if is_large {
             self.count_memory(index);
@@ -566,6 +566,9 @@ impl Shard {
         }
         if slot.connection.as_ref().is_some_and(Connection::is_closed) {
             self.slots.close(index);
+        }
+        if self.slots.all[index].is_spent() {
+            std::mem::take(&mut self.slots.all[index].closed).end(&mut self.service);
         }
         self.slots.recount(index);
         let slot = &mut self.slots.all[index];

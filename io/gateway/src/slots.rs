@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use countersign_resp::access::Denials;
+use countersign_resp::Closed;
 use countersign_types::Millis;
 use slab::Slab;
 
@@ -13,7 +13,7 @@ use crate::connection::Connection;
 pub struct Slot {
     pub connection: Option<Connection>,
     /// All that is left of a closed one.
-    pub denials: Denials,
+    pub closed: Closed,
     pub in_flight: usize,
     /// Whether it is in [`Slots::to_visit`], or being visited.
     pub listed: bool,
@@ -71,7 +71,7 @@ impl Slots {
     /// Closes a connection at once. Its slot is freed at a later visit.
     pub fn close(&mut self, index: usize) {
         if let Some(connection) = self.all[index].connection.take() {
-            self.all[index].denials = connection.session.close();
+            self.all[index].closed = connection.session.close();
             self.connected -= 1;
         }
         self.recount(index);
@@ -81,7 +81,8 @@ impl Slots {
     /// Brings the totals up to date with one slot.
     pub fn recount(&mut self, index: usize) {
         let slot = &mut self.all[index];
-        let buffered = slot.connection.as_ref().map_or(0, Connection::buffered_bytes);
+        let buffered =
+            slot.connection.as_ref().map_or_else(|| slot.closed.buffered_bytes(), Connection::buffered_bytes);
         self.buffered_bytes += buffered;
         self.buffered_bytes -= std::mem::replace(&mut slot.buffered_bytes, buffered);
 

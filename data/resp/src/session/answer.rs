@@ -26,33 +26,35 @@ impl Session {
         self.logging.tick(now_ms);
         self.tick_pace(now_ms);
         self.advance(service);
-        self.logging.note_progress(now_ms);
+        self.logging.note_progress(&service.access, now_ms);
         while self.must_give_up(now_ms) {
-            let (mut has_left, mut is_advancing) =
-                (self.parts.joined.has_left, self.parts.joined.is_advancing);
-            for entry in self.lanes.unanswered().take(self.oldest_entries()) {
-                (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
-            }
-            let oldest = self.lanes.answered;
-            let awaits_log = self.logging.holds_first(self.lanes.number(oldest));
-            let late = &mut self.lanes[oldest];
-            let own = late
-                .job
-                .as_mut()
-                .and_then(|job| job.task.when_late(has_left, is_advancing, &service.cursors));
-            let frame = own.unwrap_or_else(|| match late.part {
-                Some(_) if is_advancing => {
-                    Frame::error(if late.writes() { "UNKNOWN" } else { TRY_AGAIN }, TOO_LONG)
-                }
-                _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
-                // Even a sound log has yet to take the line of a write that has only just started.
-                _ if awaits_log && self.logging.is_stalled(now_ms) => Frame::unlogged(),
-                _ if awaits_log => Frame::error(TRY_AGAIN, UNLOGGED),
-                _ => Frame::error(TRY_AGAIN, BEHIND),
-            });
-            self.answer(service, frame);
-            self.advance(service);
+            self.give_up(service, now_ms);
         }
+    }
+
+    /// Answers the oldest request without its result.
+    pub(super) fn give_up(&mut self, service: &mut Service, now_ms: Millis) {
+        let (mut has_left, mut is_advancing) = (self.parts.joined.has_left, self.parts.joined.is_advancing);
+        for entry in self.lanes.unanswered().take(self.oldest_entries()) {
+            (has_left, is_advancing) = (has_left || entry.has_left, is_advancing || entry.is_advancing);
+        }
+        let oldest = self.lanes.answered;
+        let awaits_log = self.logging.holds_first(self.lanes.number(oldest));
+        let late = &mut self.lanes[oldest];
+        let own =
+            late.job.as_mut().and_then(|job| job.task.when_late(has_left, is_advancing, &service.cursors));
+        let frame = own.unwrap_or_else(|| match late.part {
+            Some(_) if is_advancing => {
+                Frame::error(if late.writes() { "UNKNOWN" } else { TRY_AGAIN }, TOO_LONG)
+            }
+            _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
+            // Even a sound log has yet to take the line of a write that has only just started.
+            _ if awaits_log && self.logging.is_stalled(now_ms) => Frame::unlogged(),
+            _ if awaits_log => Frame::error(TRY_AGAIN, UNLOGGED),
+            _ => Frame::error(TRY_AGAIN, BEHIND),
+        });
+        self.answer(service, frame);
+        self.advance(service);
     }
 
     /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
@@ -196,7 +198,7 @@ impl Session {
         let entry = &self.lanes[self.lanes.answered];
         self.pace.unwritten_ms.get_or_insert(entry.arrived_ms);
         if entry.writes() {
-            self.pace.wrote_ms = Some(entry.arrived_ms);
+            (self.pace.wrote_ms, self.pace.has_just_written) = (Some(entry.arrived_ms), true);
         }
         self.held.pending_bytes -= entry.bytes as usize;
         self.held.writing_bytes -= entry.writing_bytes as usize;

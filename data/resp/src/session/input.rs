@@ -81,7 +81,7 @@ impl Session {
                     }
                     let bytes = arguments.size_bytes();
                     if !is_authenticated {
-                        self.login.library = self.login.library.logging_in_with(arguments.clone().next());
+                        self.login.guess_library(arguments.clone().next());
                     }
                     // Parsing can be costly, so a client without a login gets none.
                     let is_refused =

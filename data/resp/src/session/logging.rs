@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use countersign_types::{Millis, Span};
 
 use super::{Admission, Session};
-use crate::access::{Awaited, Line, Lines};
+use crate::access::{AccessLog, Awaited, Line, Lines, Position};
 use crate::frame::Frame;
 use crate::lanes::is_before;
 use crate::limits::STALLED_MS;
@@ -20,9 +20,12 @@ pub(super) struct Logging {
     lines: Option<Box<Lines>>,
     /// The number of the session's last purge among the router's.
     last_purge: u64,
-    /// Whether the log has taken any of their lines since the last tick, and the last tick at which it had or owed none.
+    /// Whether the log has taken any of their lines since the last tick, and the last tick at which it had taken anyone's
+    /// or owed none.
     has_moved: bool,
     moved_ms: Millis,
+    /// The log's, at the last tick that found entries held.
+    progress: Option<Position>,
     /// Whether entries are held, and the session or the log has much to write.
     pub(super) is_behind: bool,
     /// When that was last so.
@@ -56,8 +59,14 @@ impl Logging {
         }
     }
 
-    pub(super) fn note_progress(&mut self, now_ms: Millis) {
-        if std::mem::take(&mut self.has_moved) {
+    pub(super) fn note_progress(&mut self, log: &AccessLog, now_ms: Millis) {
+        // A purge may be waiting only for the router's disk.
+        let awaits_lines = |&(_, first): &(u32, Awaited)| first != Awaited::Purger && !log.has_written(first);
+        let progress = self.held.front().is_some_and(awaits_lines).then(|| log.progress());
+        let before = std::mem::replace(&mut self.progress, progress);
+        if std::mem::take(&mut self.has_moved)
+            || before.zip(progress).is_some_and(|(before, now)| before != now)
+        {
             self.moved_ms = now_ms;
         }
     }

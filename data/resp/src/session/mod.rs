@@ -15,8 +15,10 @@
 //! | `logging` | Holds a write until the access log has its lines |
 //! | `pace`, `room` | Decides how much to read, to send and to keep |
 //! | `answer`, `output` | Gives the replies, in order and in time |
+//! | `closed` | Takes the results that come after the connection has gone |
 
 mod answer;
+mod closed;
 mod input;
 mod logging;
 mod order;
@@ -49,6 +51,7 @@ use crate::request::{CommandId, Request};
 use crate::service::Service;
 use crate::tags::named_keys;
 use crate::transaction::Transaction;
+pub use closed::Closed;
 pub use input::Admission;
 use logging::Logging;
 use order::Order;

@@ -66,6 +66,9 @@ pub(super) struct Pace {
     /// When the last write arrived that has been answered.
     pub(super) wrote_ms: Option<Millis>,
     pub(super) write_took_ms: Millis,
+    /// Whether a write has been answered since its client last paused for longer than any pipeline does. That write may be
+    /// of the pipeline that is coming in, however old it is.
+    pub(super) has_just_written: bool,
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
     is_cut_short: bool,
@@ -244,6 +247,7 @@ impl Session {
         }
         if self.is_at_rest() {
             self.pace.pipeline_bytes = 0;
+            self.pace.has_just_written &= service.now_ms < self.pace.read_ms + OVERDUE_MS;
         }
         self.pace.pipeline_bytes += bytes;
         self.pace.read_ms = service.now_ms;
@@ -292,11 +296,6 @@ impl Session {
         self.pace.write_took_ms
     }
 
-    /// Whether a write that has been answered may be of the pipeline that is coming in.
-    pub(super) fn has_just_written(&self, now_ms: Millis) -> bool {
-        self.pace.wrote_ms.is_some_and(|wrote_ms| now_ms < wrote_ms + OVERDUE_MS)
-    }
-
     /// Whether a large result of a read must give way to an error. It has been held up, and on a slow link could no longer
     /// reach a client that would then resend its writes.
     #[inline]
@@ -332,7 +331,7 @@ impl Session {
     pub fn is_past_writing(&self, since_ms: Millis, now_ms: Millis) -> bool {
         self.login.library.times_whole_pipelines()
             && !self.parser.is_midway()
-            && !self.login.is_named
+            && !self.login.is_known
             && now_ms >= since_ms + 2 * CLIENT_TIMEOUT_MS
     }
 

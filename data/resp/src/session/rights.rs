@@ -4,7 +4,7 @@ use countersign_types::Bytes;
 use countersign_types::command::Op;
 
 use super::{Session, lane_of};
-use crate::access::{Denials, Event, Line, Record};
+use crate::access::{Event, Line, Record};
 use crate::dependencies::Cause;
 use crate::frame::Frame;
 use crate::request::CommandId;
@@ -34,11 +34,6 @@ impl Session {
                 self.fail_with_dependents(self.lanes.number(place), Cause::Other);
             }
         }
-    }
-
-    /// Ends the session. Its commands in flight may still be refused, and that must be logged.
-    pub fn close(self) -> Denials {
-        Denials(self.lanes.denials().collect())
     }
 
     /// Asks the user's rights about the request that is being started.

@@ -96,7 +96,7 @@ impl Session {
             Request::Snapshots(manage) => {
                 let manage = self.allow(service, |user| user.authorize_snapshots(manage))?;
                 // A late reply could have the writes before it sent again.
-                let follows_write = self.starting.has_waited || self.has_just_written(service.now_ms);
+                let follows_write = self.starting.has_waited || self.pace.has_just_written;
                 let may_be_late = !(follows_write && self.resends_pipelines());
                 let task = Task::Snapshots {
                     extra_ms: if may_be_late { service.info.snapshot_extra_ms } else { 0 },

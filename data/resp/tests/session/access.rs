@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use countersign_resp::access::{AccessLog, Event, Position, Record, Sink};
-use countersign_resp::{Admission, CommandCount};
+use countersign_resp::{Admission, CommandCount, Session};
+use countersign_types::command::Route;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::{Bytes, Failure};
 
@@ -186,4 +187,26 @@ fn a_log_that_is_behind_gets_only_the_start_of_a_refused_key() {
     world.service.access = AccessLog::new(log.clone(), false);
     world.call(&format!("GET {}", "k".repeat(MAX_KEY_BYTES)));
     assert_eq!(log.0.0.lock().unwrap()[0].key, Some("k".repeat(128).into()));
+}
+
+#[test]
+fn writes_whose_connection_closes_before_their_replies_still_get_their_outcomes() {
+    let mut world = World::new();
+    world.service.access = AccessLog::new(world.records.clone(), true);
+    world.send("INCR a; ADJUST b -1 MIN 0; INCR c");
+    let sent = world.take_commands();
+    world.send("INCR a; RANGE a z; INCR d");
+    let mut closed = std::mem::replace(&mut world.session, Session::new(&mut world.service)).close();
+    for (ticket, command) in sent.into_iter().rev() {
+        let is_lost = command.route() == Route::At(b"c");
+        let result = if is_lost { Err(Failure::Unknown) } else { Ok(world.cluster.run(&command).into()) };
+        closed.handle_result(&mut world.service, ticket, result);
+    }
+    closed.end(&mut world.service);
+    let records = world.records.0.lock().unwrap();
+    let outcomes = records.iter().filter_map(|it| match it.event {
+        Event::Outcome(outcome) => Some(outcome),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(outcomes), ["OK", "BELOWFLOOR", "UNKNOWN", "TRYAGAINLATER"]);
 }

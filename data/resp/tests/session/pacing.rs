@@ -304,7 +304,7 @@ fn a_refusal_is_logged_though_its_client_has_gone() {
         world.send(requests);
         let (ticket, command) = world.take_only_command();
         let mut denials = std::mem::replace(&mut world.session, Session::new(&mut world.service)).close();
-        denials.handle_result(&mut world.service, ticket, &Ok(world.cluster.run(&command).into()));
+        denials.handle_result(&mut world.service, ticket, Ok(world.cluster.run(&command).into()));
         let last = world.records.0.lock().unwrap().pop().unwrap();
         assert!(matches!(last.event, Event::Denied(_)) && last.key == key, "{last:?}");
     }

@@ -110,3 +110,18 @@ fn a_slow_snapshot_makes_no_client_resend_a_write_before_it() {
         assert_eq!(world.take_first_words().len(), answers);
     }
 }
+
+#[test]
+fn nor_one_at_the_head_of_a_pipeline_that_arrives_slowly() {
+    let mut world = of_large_cluster();
+    world.script("CLIENT SETINFO LIB-NAME redis-py; INCR a => +OK :1");
+    for now_ms in (1_000..=10_000).step_by(1_000) {
+        world.service.now_ms = now_ms;
+        world.wait_until(now_ms);
+        world.script("GET a => $1 1");
+    }
+    world.send("SNAPSHOT CREATE");
+    world.take_only_command();
+    world.wait_until(10_000 + ANSWER_WITHIN_MS);
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"]);
+}

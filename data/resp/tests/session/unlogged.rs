@@ -84,6 +84,10 @@ impl Sink for Slow {
     fn has_written(&self, Position(end): Position) -> bool {
         self.written.load(Relaxed) >= end
     }
+
+    fn progress(&self) -> Position {
+        Position(self.written.load(Relaxed))
+    }
 }
 
 #[test]
@@ -281,4 +285,31 @@ fn long_commands_get_room_in_a_crowded_log_in_the_order_in_which_they_began_to_w
         assert!(!gives(&mut second) && !gives(&mut first));
     }
     assert_eq!(turns, [1, 1, 1, 2, 2, 2]);
+}
+
+#[test]
+fn a_log_that_is_still_taking_other_clients_lines_is_not_said_to_have_failed() {
+    let (mut world, log) = slowly_logged();
+    log.given.store(3_000, Relaxed);
+    world.send("INCR a");
+    for now_ms in (0..=ANSWER_WITHIN_MS).step_by(250) {
+        log.written.fetch_add(10, Relaxed);
+        world.wait_until(now_ms);
+    }
+    assert_eq!(world.take_first_words(), ["-TRYAGAINLATER"]);
+}
+
+/// A client with one command at a time cannot be slowed by leaving it unread, since it is owed a reply within 4 s.
+#[test]
+#[should_panic(expected = "the write is slowed and not refused")]
+fn known_issue_a_write_outlasts_a_log_that_others_keep_four_seconds_behind() {
+    let (mut world, log) = slowly_logged();
+    log.given.store(3_000, Relaxed);
+    world.send("INCR a");
+    for now_ms in (0..=4_000).step_by(100) {
+        log.written.fetch_add(75, Relaxed);
+        world.wait_until(now_ms);
+        world.run_commands();
+    }
+    assert_eq!(world.take_output(), ":1", "the write is slowed and not refused");
 }

@@ -660,3 +660,17 @@ fn a_stop_refuses_a_deferred_write_if_the_last_took_too_long_for_the_time_that_i
         assert!(replies[0].starts_with(reply), "{replies:?}");
     }
 }
+
+/// Its timeouts may be of any length, and ioredis 5 does not log in so.
+#[test]
+fn a_stop_never_cuts_the_pipeline_of_a_go_redis_that_gives_no_name() {
+    let mut pair = Pair::new();
+    pair.send("RESET\r\nhello 2 auth default sesame\r\n");
+    pair.turn(0);
+    pair.connection.stop(0);
+    for now_ms in (0..=30_000).step_by(100) {
+        pair.send("GET a\r\n");
+        pair.turn(now_ms);
+        assert!(pair.connection.takes_input(), "at {now_ms} ms");
+    }
+}
