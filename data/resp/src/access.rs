@@ -17,7 +17,7 @@ use countersign_types::{Bytes, Millis};
 use crate::frame::Frame;
 use crate::limits::{
     ANONYMOUS_RECORDS, LOT_KEY_BYTES, LOT_LINES, LOTS_PER_TURN, MAX_QUOTED_BYTES, REFUSED_KEY_BYTES,
-    USER_RECORDS,
+    USER_RECORDS, WHOLE_LINES,
 };
 use crate::turns::{Turn, Turns};
 use crate::{Outcome, Service};
@@ -100,6 +100,8 @@ pub(crate) struct Lines {
     /// A long command's place in the line for room, and how many lots it has given.
     turn: Option<Turn>,
     lots: usize,
+    /// How many lines of the present write it has given.
+    of_write: usize,
 }
 
 impl Lines {
@@ -107,7 +109,7 @@ impl Lines {
         let key_bytes = || changes.iter().map(Line::text_bytes).sum::<usize>();
         let is_short = changes.len() <= LOT_LINES && key_bytes() <= LOT_KEY_BYTES;
         let turn = (!is_short).then(|| log.turns.join());
-        Self { common, changes: changes.into_iter(), lost: log.lost(), turn, lots: 0 }
+        Self { common, changes: changes.into_iter(), lost: log.lost(), turn, lots: 0, of_write: 0 }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -136,7 +138,10 @@ impl Lines {
         for line in self.changes.by_ref().take(LOT_LINES) {
             key_bytes += line.text_bytes();
             let Line { event, key, write, id } = line;
-            service.log(Record { event, key, write, id, ..self.common.clone() });
+            self.of_write = if write.is_some() { 1 } else { self.of_write + 1 };
+            let record = Record { event, key, write, id, ..self.common.clone() };
+            let is_whole = self.of_write <= WHOLE_LINES;
+            service.log(if is_whole { record } else { Record { address: None, command: None, ..record } });
             if key_bytes >= LOT_KEY_BYTES {
                 break;
             }

@@ -6,9 +6,6 @@ use super::log::{FLUSHED_LATER, Log};
 
 impl Sink for Log {
     fn write(&self, Record { event, user, client, address, command, key, write, id }: Record) {
-        // A write's first line has these. They would be a quarter of each further one, and so of a bulk load's wait for the log.
-        let is_further_key = matches!(event, Event::Write(_)) && write.is_none();
-        let (address, command) = if is_further_key { (None, None) } else { (address, command) };
         let user = user.as_deref().map(String::from_utf8_lossy);
         let [key, id] = [key, id].map(|text| text.map(|text| text.escape_ascii().to_string()));
         let (user, address) = (user.as_deref(), address.map(tracing::field::display));

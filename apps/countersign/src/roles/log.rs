@@ -577,27 +577,6 @@ mod tests {
         assert_eq!(log.lost(), 0);
     }
 
-    /// A crowd of bulk loaders waits for as long as the log takes to pass all their lines.
-    #[test]
-    fn a_writes_further_keys_do_not_repeat_its_address_and_command() {
-        let (reader, writer) = io::pipe().unwrap();
-        let log = Log::start("the pipe".into(), writer).unwrap();
-        tracing::subscriber::with_default(log.clone().subscriber(LevelFilter::OFF), || {
-            for write in [Some(1), None] {
-                let (event, user, key) = (Event::Write(Change::Set), Some("ann".into()), Some("k".into()));
-                let (address, command) = ("10.0.0.7:40728".parse().ok(), Some("mset"));
-                Sink::write(&*log, Record { event, user, client: 1, address, command, key, write, id: None });
-            }
-        });
-        log.wait_until_written();
-        let fields = |line: io::Result<String>| {
-            let line: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
-            ["user", "client", "key", "address", "command"].map(|name| line.get(name).is_some())
-        };
-        let lines = Vec::from_iter(BufReader::new(reader).lines().take(2).map(fields));
-        assert_eq!(lines, [[true; 5], [true, true, true, false, false]]);
-    }
-
     /// The kernel refuses to sync a pipe, which shows that it was asked to.
     #[test]
     fn a_flush_asks_the_kernel_to_sync() {
