@@ -14,6 +14,7 @@ pub(crate) const CRLF: &[u8] = b"\r\n";
 /// go-redis resends a whole pipeline, with the writes in it that succeeded.
 pub(crate) const TRY_AGAIN: &str = "TRYAGAINLATER";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAINLATER the cluster is overloaded; nothing was written\r\n";
+pub(crate) const BRIEF: &[u8] = b"-TRYAGAINLATER\r\n";
 const STOPPED: &[u8] =
     b"-TRYAGAINLATER it came behind a write of this connection that failed; nothing was written\r\n";
 const BEHIND_FULL_TAG: &str = "TRYAGAINLATER it came behind a write of this connection that found no room in one of its \

@@ -12,7 +12,8 @@ use crate::limits::EARLIER_FOR_OLD_GO_REDIS_MS;
 pub(crate) enum Library {
     #[default]
     Other,
-    /// It resends after a closed connection, or 5 s without a byte. With asyncio it also does if writing a pipeline takes 5 s.
+    /// It resends after a closed connection, or 5 s without a byte. With asyncio it also does if writing a pipeline, or any
+    /// one reply, takes 5 s.
     RedisPy,
     /// It resends after a closed connection, or if a pipeline's replies take over 5 s together.
     GoRedis,

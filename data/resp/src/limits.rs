@@ -12,6 +12,8 @@ pub(crate) const CLIENT_TIMEOUT_MS: Millis = 5_000;
 /// Replies that leave at the last moment have this long to reach go-redis, whatever its version, on a link of 10 Mbit/s.
 pub(crate) const LATE_TRANSFER_MS: Millis = 300;
 pub(crate) const SLOW_LINK_BYTES_PER_MS: usize = 1_250;
+/// With this much output waiting for go-redis, further refusals give no reason.
+pub(crate) const EXPLAINED_BYTES: usize = 4 << 10;
 /// A router whose ticks come late ends requests earlier by as much, up to this.
 pub(crate) const MAX_LAG_MS: Millis = 500;
 /// go-redis up to 9.21 resends after 3 s, so its requests have this much less time.

@@ -44,7 +44,36 @@ pub struct Tls {
     pub expires_unix_ms: Millis,
     /// What some clients refuse it for, and others overlook.
     flaws: Vec<&'static str>,
+    issuers: Issuers,
     offer: Arc<Offer>,
+}
+
+/// What a chain shows of the root that its clients trust. Names are in lower case.
+#[derive(Clone, Debug)]
+enum Issuers {
+    /// A lone certificate, with the name of its issuer.
+    Unseen(String),
+    /// One with intermediate certificates, and the names of the issuers beyond those.
+    Beyond(Vec<String>),
+    /// One that is its own root, or comes with just that.
+    Direct,
+}
+
+impl Issuers {
+    fn of(chain: &[X509Certificate]) -> Self {
+        let issuer = |it: &X509Certificate| it.issuer().to_string().to_ascii_lowercase();
+        let subject = |it: &X509Certificate| it.subject().to_string().to_ascii_lowercase();
+        let others = chain.iter().filter(|it| it.public_key() != chain[0].public_key());
+        let intermediates =
+            Vec::from_iter(others.clone().filter(|it| issuer(it) != subject(it)).map(subject));
+        if !intermediates.is_empty() {
+            Self::Beyond(chain.iter().map(issuer).filter(|name| !intermediates.contains(name)).collect())
+        } else if others.count() == 0 && issuer(&chain[0]) != subject(&chain[0]) {
+            Self::Unseen(issuer(&chain[0]))
+        } else {
+            Self::Direct
+        }
+    }
 }
 
 /// Gives every client the one pair, and notes whether any asks for its [`Host::Label`].
@@ -131,6 +160,13 @@ impl TlsFiles {
         if let Some(flaw) = in_force.and_then(|old| renewed.flaws.iter().find(|it| !old.flaws.contains(it))) {
             return Err(FileError::new(&self.certificate, format!("unlike the one in force, {flaw}")));
         }
+        if let (Some(Issuers::Beyond(roots)), Issuers::Unseen(issuer)) =
+            (in_force.map(|old| &old.issuers), &renewed.issuers)
+            && !roots.contains(issuer)
+        {
+            let reason = "unlike the one in force, it has no intermediate certificate; add that, or restart if that is meant";
+            return Err(FileError::new(&self.certificate, reason));
+        }
         // Any of its hosts may be the one that clients ask for, unless it has expired and so has no clients.
         let in_use = in_force.filter(|old| old.expires_unix_ms >= countersign_net::now().unix_ms);
         let needed = Vec::from_iter(in_use.into_iter().flat_map(|old| old.offer.needed()));
@@ -152,7 +188,7 @@ impl TlsFiles {
         let chain: Vec<_> = CertificateDer::pem_slice_iter(read_pem(&self.certificate)?.as_bytes())
             .collect::<Result<_, _>>()
             .map_err(|error| bad_certificate(pem_fault(&error).into()))?;
-        let Checked { expires_unix_ms, flaws, hosts } =
+        let Checked { expires_unix_ms, flaws, issuers, hosts } =
             check_chain(&chain, countersign_net::now().unix_ms).map_err(bad_certificate)?;
 
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
@@ -178,7 +214,7 @@ impl TlsFiles {
             .expect("ring supports TLS 1.3")
             .with_no_client_auth()
             .with_cert_resolver(offer.clone());
-        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws, offer })
+        Ok(Tls { config: Arc::new(config), expires_unix_ms, flaws, issuers, offer })
     }
 }
 
@@ -215,6 +251,7 @@ fn pem_fault(error: &pem::Error) -> &'static str {
 struct Checked {
     expires_unix_ms: Millis,
     flaws: Vec<&'static str>,
+    issuers: Issuers,
     hosts: Vec<Host>,
 }
 
@@ -238,7 +275,12 @@ fn check_chain(chain: &[CertificateDer], now_unix_ms: Millis) -> Result<Checked,
             name(position),
             chain[position].issuer()
         )),
-        None => Ok(Checked { expires_unix_ms: end, flaws: flaws(&chain), hosts: hosts(&chain[0]) }),
+        None => Ok(Checked {
+            expires_unix_ms: end,
+            flaws: flaws(&chain),
+            issuers: Issuers::of(&chain),
+            hosts: hosts(&chain[0]),
+        }),
     }
 }
 

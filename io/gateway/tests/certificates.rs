@@ -309,3 +309,22 @@ fn a_common_name_that_a_client_has_asked_for_is_no_mere_label() {
         assert!(renew(in_force, named("renewed"), &key).unwrap_err().contains("it is not for router"));
     }
 }
+
+#[test]
+fn a_renewal_may_not_leave_out_the_intermediate_certificate() {
+    let keys = [(); 4].map(|()| KeyPair::generate().unwrap());
+    let (root, as_root) = issue("root", &keys[0], None);
+    let (first, as_first) = issue("first", &keys[1], Some(&as_root));
+    let (second, as_second) = issue("second", &keys[2], Some(&as_root));
+    let (leaf, key) = (|issuer| issue("router", &keys[3], issuer).0, keys[3].serialize_pem());
+    for rest in [first.clone(), first + &root] {
+        let in_force = load(leaf(Some(&as_first)) + &rest, &key).unwrap();
+        for lone in [leaf(Some(&as_first)), leaf(Some(&as_second))] {
+            assert!(renew(&in_force, &lone, &key).unwrap_err().contains("no intermediate"));
+        }
+        for whole in [leaf(Some(&as_second)) + &second, leaf(Some(&as_root)), leaf(None)] {
+            renew(&in_force, whole, &key).unwrap();
+        }
+    }
+    renew(&load(leaf(Some(&as_first)), &key).unwrap(), leaf(Some(&as_second)), &key).unwrap();
+}

@@ -5,7 +5,7 @@ use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
 use crate::dependencies::{Cause, Tags};
-use crate::frame::{Frame, TRY_AGAIN};
+use crate::frame::{Frame, Protocol, TRY_AGAIN};
 use crate::job::Task;
 use crate::lanes::{Entry, State};
 use crate::limits::{ANSWER_WITHIN_MS, MAX_LAG_MS};
@@ -148,9 +148,8 @@ impl Session {
             },
             (State::Done(frame), _) => frame,
             (State::Unread(count), _) => {
-                for _ in 1..count {
-                    self.output.open(&mut service.spare_buffers).push(Frame::Overloaded, entry.protocol);
-                }
+                let protocol = entry.protocol;
+                (1..count).for_each(|_| self.put(service, Frame::Overloaded, protocol));
                 Frame::Overloaded
             }
             _ => unreachable!("it is settled and unanswered"),
@@ -181,7 +180,7 @@ impl Session {
         }
         let frame = self.transaction.note_reply(number, frame);
         self.logging.outcomes.note_reply(number, &frame);
-        self.output.open(&mut service.spare_buffers).push(frame, protocol);
+        self.put(service, frame, protocol);
         if is_whole {
             self.pass();
         } else {
@@ -191,6 +190,13 @@ impl Session {
             self.parts.joined = Joined::default();
             (0..self.oldest_entries()).for_each(|_| self.pass());
         }
+    }
+
+    #[inline]
+    fn put(&mut self, service: &mut Service, frame: Frame, protocol: Protocol) {
+        let is_brief = self.is_brief() && frame.error_text().is_some_and(|text| text.starts_with(TRY_AGAIN));
+        let output = self.output.open(&mut service.spare_buffers);
+        if is_brief { output.push_brief_refusal() } else { output.push(frame, protocol) }
     }
 
     #[inline]

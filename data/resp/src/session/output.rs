@@ -69,6 +69,10 @@ impl Output {
         }
     }
 
+    pub(super) fn push_brief_refusal(&mut self) {
+        self.last.extend_from_slice(frame::BRIEF);
+    }
+
     /// The string is the last `length` bytes of the buffer.
     #[inline]
     pub(super) fn push_string(&mut self, buffer: Buffer, length: usize) {

@@ -11,14 +11,16 @@ use countersign_types::Millis;
 
 use super::room::Room;
 use super::{Admission, ENTRY_BYTES, Session};
+use crate::frame::{BRIEF, OVERLOADED};
 use crate::lanes::Entry;
 use crate::limits::{
-    ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS, LEAST_REQUEST_BYTES,
-    MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
-    ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES, SLOW_LINK_BYTES_PER_MS,
-    SMALL_RESULT_BYTES, STALLED_MS,
+    ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, EXPLAINED_BYTES, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS,
+    LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
+    MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
+    SLOW_LINK_BYTES_PER_MS, STALLED_MS,
 };
 use crate::login::Lapse;
+use crate::request::CommandId;
 use crate::service::Service;
 
 /// Whether results are coming.
@@ -74,6 +76,9 @@ pub(super) struct Pace {
     is_cut_short: bool,
     /// Whether input lies unread.
     has_backlog: bool,
+    /// What its socket holds each way, if it [watches](Session::watches_socket) that.
+    unread_bytes: usize,
+    unsent_bytes: usize,
     /// These two are the [`Service`]'s.
     pub(super) room: Room,
     pub(super) lag_ms: Millis,
@@ -131,6 +136,15 @@ impl Pace {
     }
 }
 
+/// Roughly, for an entry that has its result.
+fn reply_bytes(entry: &Entry) -> usize {
+    (entry.bytes as usize).saturating_sub(ENTRY_BYTES + entry.writing_bytes as usize)
+}
+
+fn transfer_ms(bytes: usize) -> Millis {
+    (bytes / SLOW_LINK_BYTES_PER_MS) as Millis
+}
+
 impl Session {
     /// How much to read next: none while the session is full, or else the connection's fair share.
     pub fn wanted_bytes(&self) -> usize {
@@ -171,6 +185,25 @@ impl Session {
         self.pace.timer_ms = since_ms.filter(|_| is_timed || self.pace.is_cut_short);
         self.pace.has_backlog = since_ms.is_some();
         self.pace.is_cut_short &= since_ms.is_some();
+    }
+
+    /// Whether it needs [`Session::note_socket`] before each tick and after each write.
+    #[inline]
+    pub fn watches_socket(&self, now_ms: Millis) -> bool {
+        let oldest_ms = || self.lanes.unanswered().next().map(|it| it.arrived_ms);
+        self.login.library.times_whole_pipelines()
+            && self
+                .pace
+                .timer_ms
+                .into_iter()
+                .chain(oldest_ms())
+                .any(|since_ms| now_ms >= since_ms + STALLED_MS)
+    }
+
+    /// Says how much input waits for it, and how much of its output has yet to reach the client.
+    #[inline]
+    pub fn note_socket(&mut self, unread_bytes: usize, unsent_bytes: usize) {
+        (self.pace.unread_bytes, self.pace.unsent_bytes) = (unread_bytes, unsent_bytes);
     }
 
     /// Whether its client is about to resend a pipeline, unless the rest of that is read and refused at once.
@@ -296,34 +329,68 @@ impl Session {
         self.pace.write_took_ms
     }
 
-    /// Whether a large result of a read must give way to an error. It has been held up, and on a slow link could no longer
+    /// Whether the result of a read must give way to an error. It has been held up, and on a slow link could no longer
     /// reach a client that would then resend its writes.
     #[inline]
     pub(super) fn must_shed(&self, entry: &Entry, now_ms: Millis) -> bool {
-        if !self.login.library.times_whole_pipelines() || entry.writes() || !entry.has_left {
+        let began_ms = self.pace.began_ms(entry);
+        if !self.resends_pipelines() || entry.writes() || !entry.has_left || now_ms < began_ms + STALLED_MS {
             return false;
         }
-        let (began_ms, bytes) = (self.pace.began_ms(entry), entry.bytes as usize);
-        let left_ms =
-            (began_ms + ANSWER_WITHIN_MS + LATE_TRANSFER_MS).saturating_sub(self.deadline_clock(now_ms));
-        now_ms >= began_ms + STALLED_MS
-            && bytes >= SMALL_RESULT_BYTES
+        let joined_bytes = if entry.part.is_some() { self.parts.joined.text.len() } else { 0 };
+        let bytes = joined_bytes + reply_bytes(entry);
+        let writes_later = || self.waiting.iter().any(|it| it.command.is_some_and(CommandId::writes));
+        if self.login.library.times_whole_pipelines() {
+            return bytes > OVERLOADED.len()
+                && self.would_arrive_late(
+                    self.queued_bytes() + bytes,
+                    began_ms,
+                    self.deadline_clock(now_ms),
+                )
+                && (self.has_any_write() || writes_later());
+        }
+        // With asyncio, each reply has a timer of its own, which starts once the one before it has arrived.
+        let waited_ms = now_ms.saturating_sub(began_ms.max(self.pace.written_ms));
+        self.output.len() == 0
+            && waited_ms >= STALLED_MS
+            && waited_ms + transfer_ms(bytes) + LATE_TRANSFER_MS > CLIENT_TIMEOUT_MS
+            && (self.pace.has_just_written || self.held.writing_bytes > 0 || writes_later())
+    }
+
+    /// Whether replies of this size need all the time that a pipeline of go-redis has left.
+    fn would_arrive_late(&self, bytes: usize, began_ms: Millis, clock_ms: Millis) -> bool {
+        clock_ms + transfer_ms(bytes) >= began_ms + ANSWER_WITHIN_MS + LATE_TRANSFER_MS
+    }
+
+    /// The replies that have been given, and have yet to reach its client.
+    fn queued_bytes(&self) -> usize {
+        self.output.len() + self.pace.unsent_bytes
+    }
+
+    /// Whether the rest of a pipeline must be refused now, since even its refusals need all the time that is left.
+    fn has_too_much_left(&self, since_ms: Millis, now_ms: Millis) -> bool {
+        let requests = self.pace.unread_bytes / self.pace.usual_bytes.max(LEAST_REQUEST_BYTES);
+        self.login.library.times_whole_pipelines()
             && self.has_any_write()
-            && self.output.len() + bytes > left_ms as usize * SLOW_LINK_BYTES_PER_MS
+            && now_ms >= since_ms + STALLED_MS
+            && self.would_arrive_late(requests * BRIEF.len(), since_ms, self.deadline_clock(now_ms))
+    }
+
+    /// Whether refusals leave out their reason. Thousands of them would otherwise take longer to reach go-redis than it waits.
+    #[inline]
+    pub(super) fn is_brief(&self) -> bool {
+        self.login.library.times_whole_pipelines() && self.output.len() >= EXPLAINED_BYTES
     }
 
     /// Whether the oldest request must end early, since the replies behind it need the rest of its time on a slow link.
     pub(super) fn holds_up_too_much(&self, oldest: &Entry, clock_ms: Millis) -> bool {
         let began_ms = self.pace.began_ms(oldest);
-        let reply_bytes =
-            |it: &Entry| (it.bytes as usize).saturating_sub(ENTRY_BYTES + it.writing_bytes as usize);
         let behind_bytes =
             || self.lanes.unanswered().filter(|it| !it.is_open()).map(reply_bytes).sum::<usize>();
         self.login.library.times_whole_pipelines()
             && self.has_any_write()
             && clock_ms >= began_ms + STALLED_MS + self.login.library.earlier_ms()
-            && clock_ms + (behind_bytes() / SLOW_LINK_BYTES_PER_MS) as Millis
-                >= began_ms + ANSWER_WITHIN_MS + LATE_TRANSFER_MS
+            && self.would_arrive_late(behind_bytes(), began_ms, clock_ms)
     }
 
     /// Whether its client is only guessed to be go-redis, and that would have given up on a pipeline that it had begun by
@@ -367,8 +434,9 @@ impl Session {
         if !self.pace.must_read_on() {
             self.pace.jammed_bytes = self.held_bytes();
         }
-        self.pace.is_cut_short |=
-            self.pace.timer_ms.is_some_and(|since_ms| self.is_too_late(since_ms, now_ms));
+        self.pace.is_cut_short |= self.pace.timer_ms.is_some_and(|since_ms| {
+            self.is_too_late(since_ms, now_ms) || self.has_too_much_left(since_ms, now_ms)
+        });
         let is_old = |oldest: &Entry| self.deadline_clock(now_ms) >= oldest.arrived_ms + OVERDUE_MS;
         self.pace.progress = if is_unread
             && self.resends_pipelines()

@@ -244,3 +244,80 @@ fn a_stuck_read_ends_early_if_the_replies_behind_it_need_the_time_to_reach_go_re
         assert!(world.take_output().starts_with("-TRYAGAINLATER"), "{count} times {request}");
     }
 }
+
+/// With asyncio, one timer covers the whole of each reply.
+#[test]
+fn a_late_read_that_could_not_reach_redis_py_in_time_gives_way_if_its_pipeline_writes() {
+    for (pipeline, stuck_ms, is_shed) in [
+        ("INCR a; MGET large large large", 2_800, true),
+        ("MGET large large large; RANGE a b; INCR a", 2_800, true),
+        ("INCR a; MGET large large large", 2_000, false),
+        ("INCR a; GET large", 3_400, false),
+        ("GET a; MGET large large large", 2_800, false),
+    ] {
+        let mut world = World::new();
+        world.call_elsewhere(&format!("SET large {}", "v".repeat(1 << 20)));
+        world.call("CLIENT SETINFO LIB-NAME redis-py");
+        world.send(pipeline);
+        let stuck = world.run_all_but("large");
+        world.take_output();
+        world.service.now_ms = stuck_ms;
+        world.complete(stuck);
+        world.run_commands();
+        assert_eq!(world.take_output().starts_with("-TRYAGAINLATER"), is_shed, "{pipeline} at {stuck_ms} ms");
+    }
+}
+
+fn of_go_redis() -> World {
+    let mut world = World::new();
+    world.call("CLIENT SETINFO LIB-NAME go-redis; CLIENT SETINFO LIB-VER 9.24.1");
+    world
+}
+
+/// What a link of 10 Mbit/s carries in the second that go-redis has left.
+const LAST_SECOND_BYTES: usize = 1_250_000;
+
+#[test]
+fn many_small_reads_that_come_late_give_way_too_and_what_the_socket_holds_counts() {
+    for (count, unsent_bytes) in [(4_000, 0), (1_000, 1_000_000)] {
+        let mut world = of_go_redis();
+        world.call_elsewhere(&format!("SET b {}", "v".repeat(600)));
+        world.send(&format!("INCR a{}", "; GET b".repeat(count)));
+        let stuck = world.run_all_but("b");
+        world.service.now_ms = 3_400;
+        world.session.note_socket(0, unsent_bytes);
+        world.complete(stuck);
+        world.run_commands();
+        assert!(unsent_bytes + world.take_lines().len() < LAST_SECOND_BYTES, "{count} reads");
+    }
+}
+
+#[test]
+fn thousands_of_refusals_are_brief_for_go_redis() {
+    for request in ["GET b", "RANGE a b", "INCR b"] {
+        let mut world = of_go_redis();
+        world.admission = Admission::Refuse;
+        (0..60).for_each(|_| world.send(&[request; 1_000].join(";")));
+        let replies = world.take_lines();
+        assert!(replies.len() < LAST_SECOND_BYTES, "{request}");
+        assert_eq!(replies.lines().filter(|it| it.starts_with("-TRYAGAINLATER")).count(), 60_000);
+        assert!(replies.starts_with("-TRYAGAINLATER the"));
+    }
+}
+
+#[test]
+fn a_pipeline_of_go_redis_is_cut_short_while_the_refusals_of_its_rest_can_still_reach_it() {
+    for (first, unread_bytes, cut_ms) in
+        [("INCR a", 100_000, 3_300), ("INCR a", 6_000_000, 1_700), ("GET a", 6_000_000, 3_300)]
+    {
+        let mut world = of_go_redis();
+        world.call(first);
+        world.session.time_backlog(Some(0), false);
+        world.session.note_socket(unread_bytes, 0);
+        let is_cut = |&now_ms: &u64| {
+            world.wait_until(now_ms);
+            world.session.must_read_on()
+        };
+        assert_eq!((0..4_000).step_by(100).find(is_cut), Some(cut_ms), "{first}, and {unread_bytes} bytes");
+    }
+}

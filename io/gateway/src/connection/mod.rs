@@ -226,6 +226,7 @@ impl Connection {
         {
             self.phase = Phase::Closed;
         }
+        self.note_socket(now_ms);
         self.note_input(now_ms);
     }
 
@@ -242,6 +243,7 @@ impl Connection {
     pub fn tick(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) -> bool {
         let (busy, was_stranger) = (!self.session.is_idle(), self.is_stranger());
         self.time_backlog();
+        self.note_socket(now_ms);
         self.session.handle_tick(service, now_ms);
         self.session.shrink();
         self.trusted_ms = self.session.trusted_ms().unwrap_or(self.trusted_ms);

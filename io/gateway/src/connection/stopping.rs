@@ -10,7 +10,7 @@ use countersign_types::Millis;
 use super::{Connection, Phase};
 use crate::gauges::Counts;
 use crate::limits::{
-    DEFER_WHILE_STOPPING_MS, LINGER_MS, LOGIN_WITHIN_MS, SERVE_WHILE_STOPPING_MS, SLOW_WRITE_MS,
+    DEFER_WHILE_STOPPING_MS, LINGER_MS, LOGIN_WITHIN_MS, READ_BYTES, SERVE_WHILE_STOPPING_MS, SLOW_WRITE_MS,
     STALLED_INPUT_MS, STOP_WITHIN_MS,
 };
 
@@ -93,14 +93,20 @@ impl Connection {
 
     /// A short request runs only when its reply need not be kept back for long, since its client may have a short timeout.
     fn await_rest(&mut self, known_bytes: u64, known_ms: Millis, now_ms: Millis) {
-        let bytes = self.stream.arrived_bytes().map_or(0, |arrived| arrived - self.stream.delivered_bytes());
+        // TLS may hang up with an alert, which shows only once what lies before it has been read.
+        if self.waiting_bytes() > self.left_over.len() as u64 && self.stream.is_encrypted() && !self.has_ended
+        {
+            self.put_aside(READ_BYTES);
+        }
+        let bytes = self.waiting_bytes();
         let since_ms = if bytes > known_bytes || bytes == 0 { now_ms } else { known_ms };
         // A slow write would end unknown in the time that is left, so it waits until it is refused.
         let is_due = match self.session.last_write_took_ms() < SLOW_WRITE_MS {
             true => now_ms >= since_ms + DEFER_WHILE_STOPPING_MS,
             false => self.session.is_too_late(since_ms, now_ms),
         };
-        if self.stream.has_hung_up() || (bytes == 0 && (self.is_hurried || !self.session.may_go_on(now_ms))) {
+        let has_hung_up = self.stream.has_hung_up() || self.has_ended;
+        if has_hung_up || (bytes == 0 && (self.is_hurried || !self.session.may_go_on(now_ms))) {
             self.finish();
         } else if bytes >= ONE_PIECE_BYTES as u64 || self.is_hurried || is_due {
             (self.last_byte, self.waits.ready_ms) = (LastByte::KeptAgain, Some(since_ms));

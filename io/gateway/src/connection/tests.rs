@@ -23,23 +23,31 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
-        let connection =
-            Connection::new(Stream::accepted(socket, None).unwrap(), Session::new(&mut service), 0);
-        let mut pair =
-            Self { service, connection, client: listener.accept().unwrap().0, fetched: String::new() };
-        pair.client.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut pair = Self::without_login(None);
         pair.send("AUTH sesame\r\n");
         pair.read();
         pair
     }
 
+    fn without_login(tls: Option<Arc<rustls::ServerConfig>>) -> Self {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let connection =
+            Connection::new(Stream::accepted(socket, tls).unwrap(), Session::new(&mut service), 0);
+        let pair = Self { service, connection, client: listener.accept().unwrap().0, fetched: String::new() };
+        pair.client.set_read_timeout(Some(PATIENCE)).unwrap();
+        pair
+    }
+
     /// Returns once the bytes lie in the router's socket.
     fn send(&mut self, text: &str) {
-        let expected = self.connection.stream.arrived_bytes().unwrap() + text.len() as u64;
-        self.client.write_all(text.as_bytes()).unwrap();
+        self.send_bytes(text.as_bytes());
+    }
+
+    fn send_bytes(&mut self, bytes: &[u8]) {
+        let expected = self.connection.stream.arrived_bytes().unwrap() + bytes.len() as u64;
+        self.client.write_all(bytes).unwrap();
         eventually("the input arrives", || match self.connection.stream.arrived_bytes().unwrap() {
             arrived if arrived == expected => Ok(()),
             arrived => Err(arrived.to_string()),
@@ -133,9 +141,11 @@ impl Pair {
             );
             ran += 1;
         }
-        let mut counts = Counts::default();
+        let (mut counts, is_encrypted) = (Counts::default(), self.connection.stream.is_encrypted());
         self.connection.write(&mut self.service, &mut counts, now_ms);
-        (&self.client).take(counts.output_bytes).read_to_string(&mut self.fetched).unwrap();
+        if !is_encrypted {
+            (&self.client).take(counts.output_bytes).read_to_string(&mut self.fetched).unwrap();
+        }
         ran
     }
 
@@ -561,6 +571,52 @@ fn a_stop_keeps_back_no_lone_writes_reply_for_long_and_runs_no_write_that_its_cl
         }
         assert_eq!((ran, pair.replies()), if timeout_ms < 4_000 { (0, 1) } else { (1, 2) }, "{timeout_ms}");
         assert_eq!(pair.client.read(&mut [0]).unwrap(), 0);
+    }
+}
+
+/// asyncio hangs up with an alert, and keeps its socket open until that is answered.
+#[test]
+fn nor_one_that_its_client_has_given_up_through_tls() {
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let (folder, mut roots) = (tempfile::tempdir().unwrap(), rustls::RootCertStore::empty());
+    let files = crate::TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
+    std::fs::write(&files.certificate, made.cert.pem()).unwrap();
+    countersign_credentials::write_private(&files.key, made.signing_key.serialize_pem().as_bytes()).unwrap();
+    roots.add(made.cert.der().clone()).unwrap();
+    let server = files.load().unwrap().config;
+    let config = rustls::ClientConfig::builder_with_provider(server.crypto_provider().clone());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = Arc::new(config.with_no_client_auth());
+    let send = |pair: &mut Pair, tls: &mut rustls::ClientConnection, text: &str| {
+        let mut records = Vec::new();
+        tls.writer().write_all(text.as_bytes()).unwrap();
+        while tls.write_tls(&mut records).unwrap() > 0 {}
+        pair.send_bytes(&records);
+    };
+    for gives_up in [true, false] {
+        let mut pair = Pair::without_login(Some(server.clone()));
+        let mut tls = rustls::ClientConnection::new(config.clone(), "localhost".try_into().unwrap()).unwrap();
+        send(&mut pair, &mut tls, "");
+        pair.turn(0);
+        while tls.is_handshaking() {
+            tls.read_tls(&mut pair.client).unwrap();
+            tls.process_new_packets().unwrap();
+        }
+        send(&mut pair, &mut tls, "AUTH sesame\r\nCLIENT SETINFO LIB-NAME redis-py\r\n");
+        pair.turn(0);
+        pair.connection.stop(0);
+        send(&mut pair, &mut tls, "INCR a\r\n");
+        assert_eq!((pair.turn(0), pair.turn(STALLED_INPUT_MS)), (1, 0));
+        send(&mut pair, &mut tls, "INCR b\r\n");
+        let mut ran = 0;
+        for now_ms in (0..=8_000).step_by(100) {
+            if gives_up && now_ms == 2_000 {
+                tls.send_close_notify();
+                send(&mut pair, &mut tls, "");
+            }
+            ran += pair.turn(STALLED_INPUT_MS + now_ms);
+        }
+        assert_eq!(ran, usize::from(!gives_up));
     }
 }
 

@@ -69,6 +69,22 @@ impl Connection {
         self.session.time_backlog(self.waits.backlog.map(|(since_ms, _)| since_ms), is_blocked);
     }
 
+    /// Tells the session what lies in the socket, if its client's timer is running down.
+    #[inline]
+    pub(super) fn note_socket(&mut self, now_ms: Millis) {
+        let (unread_bytes, unsent_bytes) = match self.session.watches_socket(now_ms) {
+            true => (self.waiting_bytes() as usize, self.stream.unacknowledged_bytes()),
+            false => (0, 0),
+        };
+        self.session.note_socket(unread_bytes, unsent_bytes);
+    }
+
+    /// The input that has come, and that the session has not had.
+    pub(super) fn waiting_bytes(&mut self) -> u64 {
+        let unread = self.stream.arrived_bytes().map_or(0, |arrived| arrived - self.stream.delivered_bytes());
+        unread + self.left_over.len() as u64
+    }
+
     pub fn can_read_ahead(&self, now_ms: Millis) -> bool {
         self.left_over.len() < self.session.read_ahead_bytes()
             && self.takes_input()
@@ -85,11 +101,15 @@ impl Connection {
                 break;
             }
             self.read_ms = now_ms;
-            match self.stream.read(READ_BYTES, |bytes| self.left_over.extend(bytes)) {
-                Ok(is_open) => self.has_ended = !is_open,
-                Err(_) => self.phase = Phase::Closed,
-            }
+            self.put_aside(READ_BYTES);
         }
         self.left_over.len() - before
+    }
+
+    pub(super) fn put_aside(&mut self, most_bytes: usize) {
+        match self.stream.read(most_bytes, |bytes| self.left_over.extend(bytes)) {
+            Ok(is_open) => self.has_ended = !is_open,
+            Err(_) => self.phase = Phase::Closed,
+        }
     }
 }
