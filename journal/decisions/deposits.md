@@ -71,4 +71,8 @@ Neither side can tell run 3 from its own run, and each of those is one lost site
 The same argument holds for a cut link while all approvers are down, since ranges must fail over without them.
 `known_issue_a_liar_loses_no_write_across_a_cut_that_parts_the_approvers_and_the_routers` stages run 3.
 
-Two more limits are choices. A node does with two approvers as soon as one is away, so that one which lies beside one that is down stops no failover. So two nodes that each have another one away, and for a moment miss a second, both go on, and one refusal later displaces neither. Review found this late: `known_issue_only_one_end_of_a_cut_goes_on_once_both_hear_two_approvers_in_common`. Needing three would close it. And approvers save deposits once a second, so three of them that crash together forget the last second's, unless the depositor still runs.
+With three approvers away a node needs only the fourth, and its peer may have the other three. The peer cannot wait for that one, which may lie.
+
+Two more limits are choices. One router's word makes an approver away, though another router may still hear it. Asking every router would need a message from each to each node at all times. It matters only if two sites hold two approvers each, or if several links fail at once. And approvers save deposits once a second, so three of them that crash together forget the last second's, unless the depositor still runs.
+
+A node once did with two approvers as soon as one was away. [That let both ends of a cut go on](../bugs/replication/both-ends-go-on.md).

@@ -342,6 +342,10 @@ impl Environment for Env {
         self.starts.uncollected.is_some()
     }
 
+    fn is_vouched(&self, node: ProcessId) -> bool {
+        self.chain.charter().vouched_starts.contains_key(&node)
+    }
+
     fn is_written_off(&self, range: RangeId) -> bool {
         self.local.permit.last_source(range).is_some()
     }

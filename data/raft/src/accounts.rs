@@ -145,6 +145,8 @@ pub(crate) struct Accounts {
     pub last_promise: Link,
     /// How far it has asked for notes in this term.
     pub asked: Index,
+    /// The entry of this term that it passes as soon as its leader has, or 0. See `openings`.
+    pub prepared: Index,
     /// How far its own disk has the log.
     pub synced: Index,
     /// The one copy that it follows in this term, and the last entry of this term that their logs share.
@@ -479,7 +481,7 @@ impl Accounts {
         let overruled = overruled.chain([Index::from(is_pardoned)]).filter(|&it| it > 0);
         let overruled = second_highest(overruled.map(|it| Index::MAX - (it - 1)));
         let standing = Index::MAX - overruled;
-        let floor = second_highest(self.voters().filter_map(|it| Some(it.debt.as_ref()?.passed.at)));
+        let floor = self.passed_by_two();
         let locks = self
             .voters()
             .map(|account| account.lock(standing, log))
@@ -488,12 +490,16 @@ impl Accounts {
         locks.filter(binds).max().unwrap_or(0)
     }
 
+    pub fn passed_by_two(&self) -> Position {
+        second_highest(self.voters().filter_map(|it| Some(it.debt.as_ref()?.passed.at)))
+    }
+
     /// Whether the entry that it would drop is still locked.
     pub fn may_not_drop(&self, log: &Log) -> bool {
         self.would_drop.is_some_and(|link| self.lock(log) >= link.at.index)
     }
 
-    pub fn claim_to(&self, account: &Account, commit: Index, log: &Log) -> Claim {
+    pub fn claim_to(&self, account: &Account, is_vouched: bool, commit: Index, log: &Log) -> Claim {
         let doubt =
             log.link_at(account.doubt).filter(|_| account.doubt > self.passed.at.index).map(|link| link.at);
         // A copy that cannot pass applies entries on a note all the same, and the note must then outlast the term.
@@ -515,14 +521,17 @@ impl Accounts {
         // A later link of its own log would not stand for one that the log lacks.
         let recalled = account.recalled.as_deref().copied();
         // The other cannot refuse a deposit, as it can a note.
-        let deposited = account
-            .apart
-            .as_ref()
-            .and_then(|it| log.link_at(it.depositing))
-            .filter(|it| it.at > self.passed.at);
+        let deposited = account.apart.as_ref().map_or(self.prepared, |it| it.depositing.max(self.prepared));
+        let deposited = log.link_at(deposited).filter(|it| it.at > self.passed.at);
+        // The other may have lost its promise of what binds a third. It would go on leading that one where it cannot follow.
+        let elsewhere = self.voters().filter(|_| is_vouched).flat_map(|it| {
+            [it.earlier_claim(), it.entrusted.as_deref().copied().filter(|link| link.at.index <= it.doubt)]
+        });
+        let elsewhere = elsewhere.flatten().filter(|link| link.at > self.passed.at && log.holds_link(link));
         let relied_on = [applied, entrusted, recalled, deposited, account.earlier_claim()]
             .into_iter()
             .flatten()
+            .chain(elsewhere)
             .max_by_key(|link| link.at);
         Claim {
             passed: self.passed,
@@ -536,7 +545,7 @@ impl Accounts {
     /// Promises count only in the term in which they were made, so that saying a later term releases them.
     pub fn enter_term(&mut self) {
         (self.asked, self.leader, self.matched, self.awaited, self.would_drop) = (0, None, 0, None, None);
-        (self.dropped_to, self.leader_commit, self.early) = (None, 0, 0);
+        (self.dropped_to, self.leader_commit, self.early, self.prepared) = (None, 0, 0, 0);
         for account in &mut self.others {
             account.void_credit();
             // A creditor may claim less in the new term.
@@ -566,6 +575,7 @@ impl Accounts {
         self.others.iter_mut().for_each(|account| account.overruled = 0);
         self.others.iter_mut().for_each(Account::void_deposits);
         (self.awaited, self.would_drop, self.early) = (None, None, 0);
+        self.prepared = if index < self.prepared { 0 } else { self.prepared };
     }
 }
 

@@ -48,6 +48,11 @@ pub trait Environment {
         false
     }
 
+    /// Whether operators have let a copy on `node` go on without what its range may have lost. They may have long ago.
+    fn is_vouched(&self, _node: ProcessId) -> bool {
+        false
+    }
+
     /// Whether a leader sends [`RaftMessage::Early`]. That saves a write one sync's time, for a message more to each follower.
     fn sends_early(&self) -> bool {
         false

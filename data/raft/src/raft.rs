@@ -6,6 +6,7 @@ mod following;
 mod images;
 mod leading;
 mod meetings;
+mod openings;
 mod passing;
 
 use countersign_types::order::{Seat, Shape};

@@ -18,8 +18,8 @@ use countersign_types::{Millis, Outbox, ProcessId};
 
 use crate::limits::*;
 
-/// How many approvers must agree, by how many are away. Two and three still have one in common.
-const NEEDED: [usize; 5] = [3, 2, 2, 1, 0];
+/// How many approvers must agree, by how many are away. That is three, or all that are left.
+const NEEDED: [usize; 5] = [3, 3, 2, 1, 0];
 
 /// The least goes first. Sites come before ids, so that a cut between two sites stops only one of them.
 pub type Rank<'a> = (Need, Option<&'a str>, ProcessId);
@@ -142,10 +142,10 @@ impl Claims {
         self.answers(peer).filter(|it| it.granted.contains(&peer)).filter(lasts).count() >= self.needed()
     }
 
-    /// Whether its grant has lapsed, and the peer has claimed it since.
+    /// Whether its grant has lapsed, and the peer has claimed it since. One refusal is enough if that leaves too few for a grant.
     pub fn is_displaced(&self, peer: ProcessId) -> bool {
         let refuses = |it: &&Approver| it.rivals.contains_key(&peer) && !it.granted.contains(&peer);
-        self.answers(peer).filter(refuses).count() >= ENOUGH_APPROVERS
+        self.must_yield(peer, self.answers(peer).filter(refuses).count())
     }
 
     pub fn hears_approvers(&self) -> bool {

@@ -117,7 +117,10 @@ impl Tail {
         out: &mut Actions,
     ) -> Option<bool> {
         let Some(index) = Self::conflict(copy, term, slice) else { return Some(false) };
-        self.keep(copy, |at| at.index >= index, out).then_some(())?;
+        // It drops nothing for this slice, and the leader's log may yet give way to its own.
+        if slice.commit >= index || index > copy.raft.locked_in(term) {
+            self.keep(copy, |at| at.index >= index, out).then_some(())?;
+        }
         let is_overruled = index <= copy.raft.commit().index;
         if is_overruled && slice.commit >= index {
             self.report_overruled(copy, Some(leader.node), out);

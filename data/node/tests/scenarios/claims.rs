@@ -66,26 +66,59 @@ fn no_two_nodes_are_ever_without_each_other_whichever_links_between_nodes_are_cu
     }
 }
 
-/// Each end has one approver away, so it needs only two, and at first it misses a second.
-#[test]
-#[should_panic(expected = "both go on alone")]
-fn known_issue_only_one_end_of_a_cut_goes_on_once_both_hear_two_approvers_in_common() {
-    let mut cluster = steady(3, 1);
-    let ([_, one, other], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
-    let mut cuts = vec![[one, other], [one, approvers[1]], [other, approvers[0]]];
-    for router in cluster.with_role(Role::Router) {
-        cuts.extend([[router, approvers[0]], [router, approvers[1]]]);
+/// The link between two voters is cut, and each end and the routers miss the approvers at these places.
+fn cut_with_approvers(cluster: &mut Cluster, ends: [ProcessId; 2], missed: [&[usize]; 3]) {
+    let approvers = cluster.with_role(Role::Approver);
+    let groups = [vec![ends[0]], vec![ends[1]], cluster.with_role(Role::Router)];
+    let mut cuts = vec![ends];
+    for (group, missed) in groups.iter().zip(missed) {
+        cuts.extend(
+            group
+                .iter()
+                .flat_map(|&id| missed.iter().map(move |&at| (id, at)))
+                .map(|(id, at)| [id, approvers[at]]),
+        );
     }
-    let at_first = [&cuts[..], &[[one, approvers[3]], [other, approvers[2]]]].concat();
-    for cuts in [at_first, cuts] {
-        cluster.lose(move |sent| cuts.iter().any(|ends| ends.iter().all(|&end| sent.touches(end))));
-        for _ in 0..5 {
-            cluster.write("k");
-            cluster.run(1_000);
-        }
-    }
+    cluster.lose(move |sent| cuts.iter().any(|ends| ends.iter().all(|&end| sent.touches(end))));
+}
+
+fn do_both_go_on(cluster: &Cluster, [one, other]: [ProcessId; 2]) -> bool {
     let is_without = |node, peer| cluster.node(node).unwrap().is_without(peer);
-    assert!(!(is_without(one, other) && is_without(other, one)), "both go on alone");
+    is_without(one, other) && is_without(other, one)
+}
+
+/// The ends share no approver at first, but routers miss only one of those that an end misses.
+#[test]
+fn only_one_end_of_a_cut_goes_on_unless_each_has_two_approvers_away() {
+    for away in [&[0, 1][..], &[0, 1, 2], &[0, 1, 3]] {
+        let mut cluster = steady(3, 1);
+        let [_, ends @ ..] = cluster.voters();
+        for missed in [[&[1, 3][..], &[0, 2], away], [&[1], &[0], away]] {
+            cut_with_approvers(&mut cluster, ends, missed);
+            for _ in 0..5_000 / TICK_MS {
+                cluster.run(TICK_MS);
+                assert!(!do_both_go_on(&cluster, ends), "both go on alone");
+            }
+        }
+        assert_serves_within(&mut cluster, 200);
+    }
+}
+
+/// At first each end sees what it would if the other's site were lost with two approvers.
+#[test]
+fn one_end_of_a_cut_gives_way_as_soon_as_the_two_share_an_approver() {
+    for later in [[&[1][..], &[0]], [&[1, 3], &[0]], [&[1], &[0, 2]], [&[], &[]]] {
+        let mut cluster = steady(3, 1);
+        let [_, ends @ ..] = cluster.voters();
+        cut_with_approvers(&mut cluster, ends, [&[1, 3], &[0, 2], &[0, 1, 2, 3]]);
+        cluster.run(3_000);
+        cluster.write("k");
+        assert!(do_both_go_on(&cluster, ends));
+        cut_with_approvers(&mut cluster, ends, [later[0], later[1], &[0, 1, 2, 3]]);
+        cluster.run(2_000);
+        assert!(!do_both_go_on(&cluster, ends), "both go on alone, and miss {later:?}");
+        assert_serves_within(&mut cluster, 3_000);
+    }
 }
 
 #[test]
@@ -288,4 +321,14 @@ fn a_range_goes_on_without_a_node_that_fails_as_all_the_approvers_restart() {
     cluster.with_role(Role::Approver).into_iter().for_each(|id| cluster.restart(id));
     cluster.crash(cluster.voters()[0]);
     assert_serves_within(&mut cluster, 2_000);
+}
+
+#[test]
+#[should_panic(expected = "k cannot be written")]
+fn known_issue_a_range_fails_over_while_one_approver_is_down_and_another_answers_no_claim() {
+    let mut cluster = steady(3, 1);
+    let approvers = cluster.with_role(Role::Approver);
+    [approvers[3], cluster.voters()[0]].into_iter().for_each(|id| cluster.crash(id));
+    cluster.lose(move |sent| sent.touches(approvers[0]) && is_claim(sent));
+    cluster.write("k");
 }

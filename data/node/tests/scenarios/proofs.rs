@@ -2,6 +2,7 @@
 
 mod doubles;
 mod hangs;
+mod returns;
 mod statements;
 mod waits;
 mod witnesses;
@@ -445,47 +446,4 @@ fn a_false_disk_mark_is_reported_whatever_heartbeat_it_answers() {
     };
     assert!(is_reported(true));
     assert!(is_reported(false), "the false mark was not reported");
-}
-
-/// No approver hears of some writes, so one vouch drops them. Their holder returns when only one of the others has passed
-/// an entry of the new term. The last one's receipts come before it lets the holder back, or after that.
-fn return_between_two_deposits(are_receipts_first: bool) {
-    let mut cluster = Cluster::new(3, 1);
-    let ([restored, keeper, down], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
-    cluster.set("k", "before");
-    let others = [&approvers[..], &[down]].concat();
-    others.iter().for_each(|&id| cluster.crash(id));
-    let backup = cluster.disk(restored).image();
-    ["lost", "lost too", "lost as well"].into_iter().for_each(|value| cluster.set("k", value));
-    cluster.run(1_500);
-    [keeper, restored].into_iter().for_each(|id| cluster.lose_power(id));
-    cluster.disk(restored).restore(&backup);
-    others.iter().for_each(|&id| cluster.start(id));
-    let is_receipt =
-        move |it: &Sent| it.to == down && matches!(it.message, Message::Health(HealthMessage::Deposited(_)));
-    let is_pong = move |it: &Sent| {
-        (it.from.id, it.to) == (keeper, down)
-            && matches!(it.message, Message::Health(HealthMessage::Pong { .. }))
-    };
-    cluster.lose(move |it| is_receipt(it) || is_pong(it));
-    cluster.start_on_operators_word(restored);
-    cluster.run(4_000);
-    cluster.start(keeper);
-    cluster.run(100);
-    cluster.lose(move |it| if are_receipts_first { is_pong(it) } else { is_receipt(it) });
-    cluster.run(400);
-    cluster.heal();
-    cluster.settle();
-    cluster.write("after");
-}
-
-#[test]
-fn a_copy_with_dropped_writes_that_returns_while_a_deposit_is_on_its_way_is_refilled() {
-    return_between_two_deposits(true);
-}
-
-#[test]
-#[should_panic(expected = "it never happened that every range settled")]
-fn known_issue_so_is_one_that_is_let_back_before_the_deposit_is_held() {
-    return_between_two_deposits(false);
 }

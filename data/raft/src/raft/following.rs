@@ -50,7 +50,7 @@ impl<C: Change> Raft<C> {
                 if self.state.term > term || index > self.state.log.last().index {
                     return None;
                 }
-                self.acknowledge(from, index, out);
+                self.acknowledge(from, index, env, out);
                 if self.state.data == Data::OnlyLog {
                     self.state.request_image(from, out);
                 }
@@ -76,7 +76,7 @@ impl<C: Change> Raft<C> {
         let is_due = last.is_none_or(|(index, due_at)| index != matched || env.now() >= due_at);
         if is_due && matched > committed && self.recovery.is_done() && !self.state.awaits_save {
             self.state.accounts.repeated = Some((matched, env.deadline(Timer::Late)));
-            self.acknowledge(leader, matched, out);
+            self.acknowledge(leader, matched, env, out);
         }
         self.state.send(leader, RaftMessage::Busy, out);
     }
@@ -174,7 +174,7 @@ impl<C: Change> Raft<C> {
             self.promise_followers(link, env, out);
         }
         self.review(env, out);
-        if let Some(leader) = leader.filter(|_| !self.is_busy()) {
+        if let Some(leader) = leader.filter(|_| !self.is_busy() && self.may_acknowledge(link, env)) {
             self.state.send(leader, self.acknowledgment(link), out);
         }
     }
@@ -210,13 +210,21 @@ impl<C: Change> Raft<C> {
     /// New entries are acknowledged once they are on disk. By then it has usually passed them too, so that the owner can
     /// send its confirmations in the same message.
     #[inline]
-    fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
+    pub(super) fn acknowledge(
+        &self,
+        leader: Seat,
+        index: Index,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
         let log = &self.state.log;
         let link = log.link_at(index.max(log.base().index)).expect("it lies in the log");
         if link.at.index > self.state.accounts.synced {
             if link.at.index > self.state.accounts.early {
                 out.push(Output::Sync(self.state.term, link));
             }
+        } else if !self.may_acknowledge(link, env) {
+            // It does so once it is prepared.
         } else if link.at.index <= self.state.accounts.early && link.at.term == self.state.term {
             // Its disk has this entry, and so its term. It must not wait for the entries that have come early since.
             self.state.send(leader, self.acknowledgment(link), out);
@@ -238,7 +246,7 @@ impl<C: Change> Raft<C> {
     /// Tells the leader where this copy stands. It replies with what comes next, or that it no longer leads.
     pub(super) fn greet_leader(&self, env: &dyn Environment, out: &mut Vec<Output>) {
         if let Some(leader) = self.following(env).filter(|_| !self.is_busy()) {
-            self.acknowledge(leader, self.state.commit.index, out);
+            self.acknowledge(leader, self.state.commit.index, env, out);
         }
     }
 

@@ -254,7 +254,7 @@ impl<C: Change> Raft<C> {
             }
         }
         if let Some(nonce) = ask {
-            let claim = accounts.claim_to(&accounts.others[at], commit.index, log);
+            let claim = accounts.claim_to(&accounts.others[at], env.is_vouched(seat.node), commit.index, log);
             let ask = Ask {
                 nonce,
                 claim,
@@ -299,7 +299,7 @@ impl<C: Change> Raft<C> {
         // It can no longer compare an entry that it has trimmed, so its note of one would prove nothing.
         let asked = ask.claim.asked.filter(|it| term == self.state.term && it.at.index >= base);
         let claimed = asked.unwrap_or(ask.claim.passed).at.index;
-        let claim = accounts.claim_to(account, self.state.commit.index, log);
+        let claim = accounts.claim_to(account, env.is_vouched(from.node), self.state.commit.index, log);
         let is_binding =
             |it: &Link| (passed + 1..=account.promised).contains(&it.at.index) && log.holds_link(it);
         // If its log lacks the note, that may be a liar's other history.
@@ -397,10 +397,14 @@ impl<C: Change> Raft<C> {
         let is_timely = term == *own_term;
         let claim = &Claim { asked: claim.asked.filter(|_| is_timely), ..claim.clone() };
         let relied_on = accounts.passed.at.index.max(accounts.asked);
+        let floor = accounts.passed_by_two();
         let Some(account) = accounts.of(from) else { return Link::default() };
         let earlier = account.earlier_claim().into_iter().chain(account.entrusted.as_deref().copied());
         let relied_on =
             earlier.filter(|it| log.holds_link(it)).fold(relied_on, |most, it| most.max(it.at.index));
+        // Once two others have gone on without those entries, they need its notes to agree on an image for it.
+        let is_overtaken = log.term_at(relied_on).is_some_and(|term| term < floor.term);
+        let relied_on = if is_overtaken { 0 } else { relied_on };
         account.spoke_in = account.spoke_in.max(if claim.has_forgotten { 0 } else { term });
         let noted = account.take_claim(
             claim,
@@ -466,12 +470,18 @@ impl<C: Change> Raft<C> {
         // Its log must not keep the creditor from being elected.
         let lock = self.state.lock();
         let may_drop = !self.recovery.is_asking() && !self.state.awaits_save && self.state.has_log();
-        if creditor.is_some() && may_drop && lock < self.state.log.last().index {
-            self.state.hand_back(lock, out);
-            self.state.drop_after(lock, out);
+        // What may lead to the creditor's entry stays, or the owner would report writes as dropped that are not.
+        let log = &self.state.log;
+        let shared =
+            creditor.and_then(|(_, link)| log.link_at(log.last_within(link.at)).filter(|it| it.at < link.at));
+        let kept = lock.max(shared.map_or(0, |it| it.at.index));
+        if creditor.is_some() && may_drop && kept < log.last().index {
+            self.state.hand_back(kept, out);
+            self.state.drop_after(kept, out);
         }
         let State { accounts, log, commit, .. } = &mut self.state;
-        accounts.would_drop = log.link_at(lock).filter(|_| creditor.is_some() && lock > commit.index);
+        accounts.would_drop =
+            log.link_at(lock).filter(|_| creditor.is_some() && kept == lock && lock > commit.index);
         self.state.accounts.due_at = Some(env.deadline(Timer::Late));
     }
 

@@ -48,6 +48,12 @@ impl<C: Change> Raft<C> {
         !self.recovery.is_done() && self.state.accounts.may_not_drop(&self.state.log)
     }
 
+    /// It drops no entry through this one for a slice of that term, which may end what it has asked for.
+    pub fn locked_in(&self, term: Term) -> Index {
+        let State { accounts, commit, .. } = &self.state;
+        if term > self.state.term && accounts.asked > 0 { commit.index } else { self.state.lock() }
+    }
+
     /// Whether its log has other entries in the place of some that it owes.
     pub fn is_contradicted(&self) -> bool {
         let State { accounts, log, .. } = &self.state;
@@ -96,11 +102,12 @@ impl<C: Change> Raft<C> {
             if is_apart {
                 self.take_kept(env);
             }
+            self.follow_opening(env);
             let is_plain = self.state.accounts.others.iter().all(Account::is_square);
             if !is_plain {
                 self.catch_up_accounts(env);
             }
-            let (committed, wanted) = self.quorum_has();
+            let (committed, wanted) = self.quorum_has(env);
             let is_sure = is_plain || self.may_answer();
             let passable = self.state.accounts.passable(wanted);
             let mut accounted = self.state.accounts.passed.at.index;
@@ -112,7 +119,8 @@ impl<C: Change> Raft<C> {
                 accounted = self.deposit(accounted, env, out);
             }
             if may_pass {
-                self.pass(accounted.max(self.state.commit.index), env);
+                let index = self.prepare(accounted, env, out);
+                self.pass(index.max(self.state.commit.index), env);
             }
             let mut through = committed.min(self.state.accounts.passed.at.index);
             // A learner may be barred from passing by a voter that is out and not lost.
@@ -173,10 +181,13 @@ impl<C: Change> Raft<C> {
 
     /// How far the log is committed by Raft's own rules, and how far a quorum has it on disk. Both are on others' word.
     #[inline]
-    fn quorum_has(&self) -> (Index, Index) {
+    fn quorum_has(&self, env: &dyn Environment) -> (Index, Index) {
         let State { accounts, members, heard_commit, me, .. } = &self.state;
         let heard = self.state.commit.index.max(*heard_commit);
         if let Some(leader) = self.leader() {
+            // A follower asks for a note of the opening before it is prepared.
+            let is_early = self.is_opening(env) && self.state.log.term_at(heard) == Some(self.state.term);
+            let heard = if is_early { self.state.commit.index } else { heard };
             let committed = leader.committable(&self.state).unwrap_or(0).max(heard);
             return (committed, committed);
         }
@@ -232,7 +243,7 @@ impl<C: Change> Raft<C> {
     }
 
     #[inline]
-    fn pass(&mut self, index: Index, env: &dyn Environment) {
+    pub(super) fn pass(&mut self, index: Index, env: &dyn Environment) {
         let State { accounts, log, .. } = &mut self.state;
         if index > accounts.passed.at.index {
             accounts.passed = log.link_at(index).expect("it lies between the commit index and the last");
@@ -241,7 +252,7 @@ impl<C: Change> Raft<C> {
     }
 
     #[inline]
-    fn note_untold(&mut self, index: Index, env: &dyn Environment) {
+    pub(super) fn note_untold(&mut self, index: Index, env: &dyn Environment) {
         let accounts = &mut self.state.accounts;
         for account in accounts.others.iter_mut().filter(|it| it.is_voter && it.credit < index) {
             if accounts.is_voter && env.is_out(account.seat.node) {

@@ -44,8 +44,6 @@ fn lose_acknowledged_writes(nodes: usize, keeper: Keeper, values: &[&str]) {
     eventually("a spare node has taken the keeper's place", || {
         (nodes == 3 || !cluster.locate(KEY).voters.contains(&keeper)).then_some(()).ok_or("none has".into())
     });
-    // Every range must serve first. An earlier return can stop one: journal/bugs/replication/return-between-two-deposits.md.
-    assert!(matches!(cluster.client().insist(&["DBSIZE"]), Reply::Integer(_)));
 
     cluster.restart(&[&keeper]);
     let alert = await_alert(&cluster, "writes-dropped");

@@ -12,7 +12,7 @@ mod range;
 
 use std::ops::Range;
 
-use range::{Cast, EARLY_SEEDS, EMPTIED_SEEDS, Event, FOR_GOOD, STRICT_SEEDS, STUCK, TOGETHER_SEEDS};
+use range::*;
 
 /// Three voters stay stopped in this many seeds with early entries, after both honest copies have restarted.
 const STUCK_EARLY_SEEDS: usize = 2;
@@ -60,7 +60,7 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
     println!("{} stayed stopped, {for_good} of them after a vouch too", stuck.len());
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
     // Five voters that may all fail at once are seldom all there.
-    let per_entry = if cast == Cast::Five && seeds.start >= TOGETHER_SEEDS { 3 } else { 1 };
+    let per_entry = if cast == Cast::Five && seeds.start & TOGETHER_SEEDS != 0 { 3 } else { 1 };
     assert!(is_traced || answered * per_entry > seeds.end - seeds.start, "the runs hardly get anywhere");
     stuck
 }
@@ -76,6 +76,24 @@ fn copies_that_get_entries_early_keep_one_history_beside_a_liar() {
     let stuck = run(Cast::Three, EARLY_SEEDS..EARLY_SEEDS + 10_000);
     assert!(stuck.len() <= STUCK_EARLY_SEEDS, "{}", stuck.join("\n"));
     run(Cast::Move, EARLY_SEEDS..EARLY_SEEDS + 2_000);
+}
+
+#[test]
+fn copies_that_sync_only_now_and_then_go_on_after_a_liar() {
+    for (first, known) in [(LAZY_SEEDS, 0), (LAZY_SEEDS + EARLY_SEEDS, 1)] {
+        let stuck = run(Cast::Three, first..first + 5_000);
+        assert!(stuck.len() <= known, "{}", stuck.join("\n"));
+    }
+}
+
+#[test]
+fn a_range_that_operators_have_vouched_for_keeps_one_history_beside_a_liar() {
+    let stuck = run(Cast::Three, VOUCHED_SEEDS..VOUCHED_SEEDS + 3_000);
+    assert!(stuck.len() <= 1, "{}", stuck.join("\n"));
+    let first = VOUCHED_SEEDS + TOGETHER_SEEDS;
+    for (cast, count) in [(Cast::Three, 5_000), (Cast::Five, 1_000), (Cast::Move, 2_000)] {
+        run(cast, first..first + count);
+    }
 }
 
 #[test]

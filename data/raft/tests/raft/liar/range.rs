@@ -64,6 +64,7 @@ pub struct View {
     seated: Option<Seat>,
     sends_early: bool,
     is_emptied: bool,
+    is_vouched: bool,
     notebook: BTreeMap<(ProcessId, Bond), Deposit>,
     /// The nodes without which it may answer reads.
     granted: Vec<ProcessId>,
@@ -117,6 +118,10 @@ impl Environment for View {
         self.is_emptied
     }
 
+    fn is_vouched(&self, _: ProcessId) -> bool {
+        self.is_vouched
+    }
+
     fn recorded_voters(&self, _: RangeId) -> Option<(Version, Voters)> {
         None
     }
@@ -164,6 +169,8 @@ pub struct Range {
     writes: u32,
     violation: Option<String>,
     fail_together: bool,
+    /// A deposit makes no copy sync.
+    is_lazy: bool,
     empties: bool,
     is_strict: bool,
     is_traced: bool,
@@ -204,11 +211,17 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 
 /// Returns how many entries were answered before the liar was revoked.
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
-    let (empties, is_strict, seed) = (seed >= EMPTIED_SEEDS, seed & STRICT_SEEDS != 0, seed % STRICT_SEEDS);
+    let [is_strict, empties, is_vouched, is_lazy] =
+        [STRICT_SEEDS, EMPTIED_SEEDS, VOUCHED_SEEDS, LAZY_SEEDS].map(|it| seed & it != 0);
+    let seed = seed % STRICT_SEEDS;
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
     (range.empties, range.is_strict) = (empties, is_strict);
-    range.copies.iter_mut().for_each(|copy| copy.view.sends_early = seed >= EARLY_SEEDS);
+    range
+        .copies
+        .iter_mut()
+        .for_each(|it| (it.view.sends_early, it.view.is_vouched) = (seed >= EARLY_SEEDS, is_vouched));
     range.fail_together = seed >= TOGETHER_SEEDS;
+    range.is_lazy = is_lazy || range.fail_together;
     range.is_traced = is_traced;
     for &(event, details) in events {
         range.random = Random::seed_from_u64(details);
@@ -240,6 +253,7 @@ impl Range {
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
                 is_emptied: false,
+                is_vouched: false,
                 notebook: BTreeMap::new(),
                 granted: Vec::new(),
             };
@@ -275,6 +289,7 @@ impl Range {
             liar,
             cast,
             fail_together: false,
+            is_lazy: false,
             empties: false,
             is_strict: false,
             is_traced: false,
@@ -349,7 +364,7 @@ impl Range {
                     if is_kept { self.messages[which].clone() } else { self.messages.remove(which) };
                 self.deliver(envelope);
                 (0..self.copies.len()).for_each(|at| self.deposit(at));
-                if !self.fail_together {
+                if !self.is_lazy {
                     let waiting = Vec::from_iter(
                         (0..self.copies.len()).filter(|&at| !self.copies[at].receipts.is_empty()),
                     );
@@ -732,3 +747,7 @@ pub const STRICT_SEEDS: u64 = 4 << 32;
 pub const TOGETHER_SEEDS: u64 = 2 << 32;
 /// From this one on they repeat again, and one copy loses its disk. None restarts, unless copies fail together.
 pub const EMPTIED_SEEDS: u64 = 8 << 32;
+/// With this added, operators have vouched for the range's nodes, so that terms open in two steps.
+pub const VOUCHED_SEEDS: u64 = 16 << 32;
+/// With this added, a copy that fails by itself may have deposited entries that it has yet to sync.
+pub const LAZY_SEEDS: u64 = 32 << 32;
