@@ -9,3 +9,5 @@
 **Fix.** Both now take the same path, and need `--allow loss-after-BEAT`.
 
 **Test.** `writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops` now requires the refusal, and failed before.
+
+**Cost.** A promotion that meets a gap fails once, and must be run again with `--allow`. A script that promotes unattended stops there.

@@ -9,3 +9,5 @@
 **Fix.** Such a restore erases no id.
 
 **Test.** `a_restore_under_a_prefix_leaves_the_ids_that_are_there`, which failed before.
+
+**Cost.** None in speed. An id under the prefix outlives the restore, so a repeat gets its first reply even if the restore has replaced its key.

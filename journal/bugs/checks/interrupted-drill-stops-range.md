@@ -11,3 +11,5 @@
 **Test.** The script of this name, which showed the bug in two runs of two.
 
 **Left.** Nothing can be done after SIGKILL.
+
+**Cost.** An interrupted drill ends about a second later. The cluster's programs are unchanged.

@@ -9,3 +9,5 @@
 **Fix.** It is dated by when it last grew. The client's timer runs from its last write, so no reply is later for that.
 
 **Test.** `a_stop_measures_each_pause_from_the_last_piece_of_a_deferred_pipeline`. The script has this file's name.
+
+**Cost.** A stop waits longer for a connection whose input trickles in, since each piece renews the wait. How much longer was not measured.

@@ -9,3 +9,5 @@
 **Fix.** A client that has named its library is never cut so. One that has not gets both timeouts.
 
 **Test.** `a_stop_ends_a_connection_that_never_pauses_once_go_redis_would_have_timed_out`, which had expected the early cut. The script has this file's name.
+
+**Cost.** A stop waits about 5 s longer for a nameless connection that never pauses. For a named go-redis it waits until the pipeline ends or the stop's own time is up.

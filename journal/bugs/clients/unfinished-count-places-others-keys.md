@@ -9,3 +9,5 @@
 **Test.** `an_unfinished_count_among_others_keys_does_not_say_how_far_it_came`.
 
 **What stays open in `SCAN`.** A call must end within 4 s, so enough keys between two of the user's own must put a cursor between them. A fixed bound gives an exact count, and a random one gives it by averaging. Counting only others' keys is worse, since each cursor then marks one. And the time of a call shows the work in any case. Only an index for each prefix, or refusing such users a scan across tags, would end it. `known_issue_a_scan_takes_as_many_calls_beside_thousands_of_others_tags` shows it.
+
+**Cost.** Among over 200,000 keys, such a user gets no estimate from `INFO`, and `DBSIZE` says only "at least 0". That user must count with `SCAN`.

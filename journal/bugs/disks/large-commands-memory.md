@@ -11,3 +11,5 @@
 **Not tried.** Hashing replies without encoding them whole, and storing a large entry in parts.
 
 **Test.** The script of this name, which is expected to fail.
+
+**Cost.** The bug has no fix to cost anything. The change to missed entries was not timed.

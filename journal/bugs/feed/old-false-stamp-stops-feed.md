@@ -9,3 +9,5 @@
 **Why it is open.** Dropping such a stamp at a start would part the copies, since each replays a different number of old entries. It needs a new kind of entry that sets the stamp back and gives the feed a gap. That has not been written.
 
 **Test.** The script of this name, which is expected to fail. It showed the bug in its one run, and its control held.
+
+**Cost.** None so far, since nothing was changed. The fix would add a kind of entry to the format.

@@ -9,3 +9,5 @@
 **Fix.** It now concerns those too.
 
 **Test.** The script of this name.
+
+**Cost.** `audit --node` lists more amendments, and compares each one's operators. Its time was not measured.

@@ -9,3 +9,5 @@
 **Fix.** It drops both.
 
 **Tests.** `a_new_approvers_site_undoes_nothing_but_an_old_members_does`, and the script of this name.
+
+**Cost.** None. Only that comparison changed, and an old member's new site still needs `--allow undo`.

@@ -9,3 +9,5 @@
 **Fix.** Chance counts only the sets that give each site its share. The maximum gives a site, or without sites a rack, its share or what it has already.
 
 **Tests.** `one_site_has_one_copy_by_chance_and_by_legal_moves`, and the script of this name.
+
+**Cost.** The figures of one cluster differ from an earlier release's. The command does more arithmetic for each rack and each range, which was not measured.

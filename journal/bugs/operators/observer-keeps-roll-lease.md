@@ -15,3 +15,5 @@
 Only another credential tells them apart: operators would sign each roll. That takes their keys out for routine work, to guard against a delay that one revocation ends. We did not build it.
 
 **Test.** `known_issue_a_key_that_restarts_nothing_loses_the_lease`.
+
+**Cost.** None, since nothing was changed. The one fix would cost operators a signature for each roll.

@@ -9,3 +9,5 @@
 **Fix.** Such a follower repeats an acknowledgment only after 10 ms.
 
 **Test.** `a_copy_that_can_take_no_entries_does_not_acknowledge_at_every_offer`.
+
+**Cost.** If such an acknowledgment is lost, its repeat can be 10 ms later. Not measured.

@@ -13,3 +13,5 @@
 **Left.** If the other end was already behind what the withdrawn voter had committed, the bound still applies, and the range can wait for the link. No test stages that.
 
 **Test.** `a_range_serves_when_the_leader_at_one_end_of_a_cut_withdraws_with_entries_on_their_way`.
+
+**Cost.** Missed entries can outgrow their bound on disk until a second voter commits one. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** An approver grants the first of two claims. A node withdraws on one approver's word if there is no grant without that one, and claims nothing while it hears too few. Without approvers, the lead goes to the voter that hears both ends. The timer is gone, and notes outlast a restart.
 
 **Tests.** `a_range_serves_beside_a_cut_link_however_many_approvers_are_down` and `a_range_goes_on_without_a_site_that_only_the_fourth_approver_still_hears`, and the scripts `cut-link-beside-one-approver`, `cut-link-without-approvers-stops-reads`, `cut-off-site-stops-reads` and `restart-beside-isolated-node`.
+
+**Cost.** It came with deposits, and shares [their costs](../../decisions/deposits.md#cost): a failover with two approvers down waits 700 ms, and keeping notes takes a write to the page. Its own part was not measured.

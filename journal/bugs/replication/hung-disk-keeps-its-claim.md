@@ -9,3 +9,5 @@
 **Fix.** Deposits hold what it has to tell. So a node that is unhealthy or full ranks last, and gives way to a rival.
 
 **Tests.** `a_node_whose_disk_hangs_gives_way_to_the_peer_that_it_has_left_out`, and the scripts `hung-disk-keeps-its-claim` and `hung-disk-shuts-out-restarted-voter`.
+
+**Cost.** It rests on deposits, so each write beside a node that is out [waits for the approvers](../../decisions/deposits.md#cost). When the unhealthy node gives way, its ranges wait for the rival to catch up. Neither was measured.

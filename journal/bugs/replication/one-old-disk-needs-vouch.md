@@ -12,3 +12,5 @@ Either alone would be too little. Approvers miss a start that was made while the
 **Test.** `one_old_disk_does_not_make_a_sound_one_count_as_lost`, which failed before, and the script of this name.
 
 **Left.** It needs the approvers, and is known only in memory. If the sound node restarts before they return, the range needs a vouch.
+
+**Cost.** A node keeps one more entry in memory for each copy that an objection has fenced. No message or format changed. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** Terms are fruitless only while the latest entry that the copy lacks stays the same too. Only a vouch waives debts to nodes that are not revoked.
 
 **Tests.** `a_laggard_of_a_range_that_serves_is_offered_no_pardon_however_many_terms_pass` and `revoking_one_node_waives_nothing_that_another_has_claimed`, which both failed before. `a_copy_that_lacks_a_write_while_terms_come_to_nothing_is_offered_one` keeps what the rule is for.
+
+**Cost.** After a revocation, a range whose copies owe writes to other nodes needs a vouch too. The sixteen terms begin again whenever the entry that a copy lacks changes, so a true offer can come later. Not measured.

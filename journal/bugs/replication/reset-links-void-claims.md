@@ -9,3 +9,5 @@
 **Fix.** With [deposits](../../decisions/deposits.md), a node does without an approver only if a router misses it too.
 
 **Tests.** `a_node_that_is_cut_off_from_a_peer_and_from_approvers_backs_no_write`, and the script `reset-links-let-liar-lose-write`.
+
+**Cost.** A node that routers hear, and that is cut off from a peer and from the approvers, backs no write until a link is mended. A failover with two approvers down [waits 700 ms](../../decisions/deposits.md#cost).

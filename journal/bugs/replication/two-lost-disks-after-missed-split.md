@@ -11,3 +11,5 @@
 **A worse case, which is fixed.** With two old disks in place of empty ones, a vouch did let the range go on. It served both halves, while the map's child stayed empty and its order open. So no such vouch is offered unless some copy with data has the map's version.
 
 **Tests.** `known_issue_a_vouch_brings_back_a_range_whose_last_copy_has_missed_a_split` and the script of this name are expected to fail. `such_a_range_does_not_go_on_behind_its_map_and_a_rebuild_brings_it_back` shows the rest.
+
+**Cost.** With two old disks, the range now stays stopped until a rebuild, where a vouch used to bring it back behind its map. The open case has no fix to cost anything.
