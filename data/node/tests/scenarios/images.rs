@@ -110,6 +110,10 @@ fn holders_that_differ_only_in_a_session_forget_it() {
 /// Both holders remember the same write, each with its own floor and reply.
 fn assert_holders_come_to_agree(remembered: [(u64, Reply); 2]) {
     let (mut cluster, voters @ [.., laggard]) = with_a_laggard();
+    // A holder that applied its last write afterwards would differ in the order of its sessions too.
+    cluster.run_until("both had applied all", |it| {
+        it.copy(voters[0], FIRST).unwrap().applied == it.copy(voters[1], FIRST).unwrap().applied
+    });
     for (holder, (floor, reply)) in voters.into_iter().zip(remembered) {
         cluster.sessions(holder).record(Ticket { session: 7, number: 7, floor }, reply);
     }
