@@ -28,7 +28,7 @@ Each argument below names two runs that the deciding party cannot tell apart. In
 | A lying leader uses a replaced key, a void order or a withdrawn settlement | End those at a position in the range's log, and not by a timer | An entry in every range for each amendment |
 | A signed epoch can be enacted for an hour | None but a shorter `--lapses-after` | Less time to sign |
 
-The steady clock now counts a suspension. No test shows that, since none can suspend its machine.
+The steady clock now counts a suspension. `the_steady_clock_counts_a_suspension` shows that in a time namespace, whose clocks are those of a machine that has slept for a day. No test suspends a running process's machine.
 
 ## Waits that are right
 

@@ -14,7 +14,7 @@ Five models that wrote none of this code read the edits to existing tests betwee
 | Raft's older seeds with a liar sync at each deposit | Liveness after a restart with unsynced entries | Add seeds of one failure that sync lazily |
 | `assert_returns_with` revokes the liar first | That the range returns without that | Keep the old form as an expected failure |
 | `two-lost-disks-after-missed-split.py` sleeps in place of its precondition | It may fail for another reason | Assert the state |
-| Two planted bugs name unit tests in place of scenarios | Their effect on a cluster | Trace why the scenarios miss them |
+| Two planted bugs name unit tests in place of scenarios | Their effect on a cluster | [Traced since](planted-bugs.md#the-escapes-traced), and both scenarios catch them again |
 
 ## Looser, and mended
 

@@ -176,9 +176,24 @@ At least six catches are a test that gave up waiting. A drill's bugs are planted
 | `flood-makes-a-node-sit-out` | The test on real processes missed it | Both unit tests caught it |
 | `leave-while-unfit` | | **Still missed** |
 
+## The escapes, traced
+
+Five bugs had come to pass their scenarios. In each the guard still matters, and the scenario no longer reached it. Each bug is now caught, by a test that passes without it.
+
+| Bug | Why it escaped | Now |
+|---|---|---|
+| `leave-while-unfit` | The sound peer's claim outranks that of a node whose disk hangs, which then makes none | A scenario in which approvers get no claim from the peer |
+| `leave-when-cut-off` | The node still heard no approver, and so could get no grant | A scenario in which it hears them again. It then leaves its peer after 60 ms, and not 5 s |
+| `lower-debts-before-meeting` | The lie never reached the emptied copy, which went on asking in term 18 where 19 was forged. It was sent before that copy had met the liar | A scenario that lies later, and checks that the lie has landed. With the bug an acknowledged write is gone |
+| `outcome-is-no-change` | Every write now counts as a change, whatever its effects. The planted line decides only for entries of the first meaning | The bug takes that guard out too. The unit test covers the line alone |
+| `skip-replies` | The follower had yet to apply the last write when the scenario altered its sessions. So the holders differed in more than a reply, and the summary's hash showed that | The scenario first waits until both have applied all |
+
+`backup-ends-unfinished` was caught by its test, unchanged.
+
+**Wrong guesses.** We blamed deposits for the first three, and they had no part in the third. For the first we cut the link in place of restarting the peer, and the bug escaped that too.
+
 ## What is left
 
-- **Since deposits, `leave-when-cut-off` and `lower-debts-before-meeting` escape their scenarios too.** Deposits may mask those guards. The other planted bugs of replication have not run since.
 - **The simulator is not known to catch `one-source-unsigned`,** and is no longer named for it. Seeds 0 to 1,999 and 4,000 to 4,999 of `disks` miss it at `767055c1`, and the rest were not run. The simulator has no check that operators signed, so the source would have to be altered too. A scenario catches the bug.
 - `sweep-lost-to-dispute` names a scenario in place of the simulator, which needed 2,246 seeds.
 - With no bug, seeds 1233 and 4724 of `disks` fail: [a copy takes a second image](../bugs/command-log/image-after-a-replaced-approver.md).

@@ -21,3 +21,23 @@ pub(crate) fn steady_ms() -> Millis {
 fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
+
+/// A time namespace gives a process the clocks of a machine that has been suspended: only that since boot is ahead.
+#[test]
+fn the_steady_clock_counts_a_suspension() {
+    const ASLEEP: &str = "COUNTERSIGN_TEST_ASLEEP_S";
+    if let Ok(seconds) = std::env::var(ASLEEP) {
+        let awake = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap();
+        return assert!(since_boot() >= awake + Duration::from_secs(seconds.parse().unwrap()));
+    }
+    let after_a_day = |program: &std::path::Path| {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--user", "--map-root-user", "--fork", "--time", "--boottime", "86400"]).arg(program);
+        command.arg("the_steady_clock_counts_a_suspension").env(ASLEEP, "86400").output().unwrap()
+    };
+    if !after_a_day("true".as_ref()).status.success() {
+        return eprintln!("skipped: this machine gives no time namespace");
+    }
+    let output = after_a_day(&std::env::current_exe().unwrap());
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+}

@@ -202,12 +202,41 @@ fn a_node_whose_disk_has_stalled_leaves_no_one_out() {
     assert!(cluster.lost.is_empty(), "it claimed a sound peer");
 }
 
+/// The peer's claim would outrank its own, so approvers get none.
+#[test]
+fn nor_does_it_claim_a_peer_that_has_yet_to_claim_it() {
+    let (mut cluster, [_, b, c]) = three();
+    cluster.run(5_000);
+    cluster.slow_logs.insert(b);
+    cluster.write("k");
+    cluster.run(1_000);
+    cluster.lose(move |it| match &it.message {
+        Message::Health(HealthMessage::Claims(claims)) => it.from.id == c || claims.peers.contains_key(&c),
+        _ => false,
+    });
+    cluster.restart(c);
+    assert_stays_with(&mut cluster, b, c, 12_000);
+    assert!(cluster.lost.iter().all(|it| it.from.id != b), "it claimed a sound peer");
+}
+
 #[test]
 fn a_node_that_has_failed_itself_waits_five_seconds_for_a_peer_that_approvers_hear_and_that_makes_no_claim() {
     let (mut cluster, [_, b, c]) = three();
     cluster.run(5_000);
     cluster.lose(move |it| it.touches(c) && (it.touches(b) || is_claim(it)));
     cluster.restart(b);
+    let waited_ms = time_to_leave(&mut cluster, b, c);
+    assert!((4_000..5_600).contains(&waited_ms), "{waited_ms} ms");
+}
+
+/// A claim by the peer would hold it back too, so approvers get none.
+#[test]
+fn so_does_one_that_was_cut_off_from_all() {
+    let (mut cluster, [_, b, c]) = three();
+    cluster.run(5_000);
+    cluster.lose(move |it| it.touches(b) || (it.touches(c) && is_claim(it)));
+    cluster.run(1_000);
+    cluster.lose(move |it| it.touches(c) && (it.touches(b) || is_claim(it)));
     let waited_ms = time_to_leave(&mut cluster, b, c);
     assert!((4_000..5_600).contains(&waited_ms), "{waited_ms} ms");
 }

@@ -184,10 +184,9 @@ fn a_range_does_not_go_on_without_a_write_that_a_liar_denies_and_a_lost_disk_had
 }
 
 /// The liar tells the emptied copy of a later term before it has met the third, so its blank claim is its latest.
-#[test]
-fn an_emptied_copy_takes_back_no_claim_in_a_later_term() {
+fn read_after_a_blank_claim(tell: impl FnOnce(&mut Cluster, [ProcessId; 3])) -> Result<Reply, Failure> {
     let mut cluster = Cluster::new(3, 1);
-    let [liar, second, third] = cluster.voters();
+    let voters @ [liar, second, third] = cluster.voters();
     cluster.write("b");
     cluster.lose(move |sent| sent.to == third && has_entries(sent));
     deny_a_write(&mut cluster, liar, |cluster| {
@@ -196,10 +195,32 @@ fn an_emptied_copy_takes_back_no_claim_in_a_later_term() {
     });
     cluster.disk(second).wipe();
     cluster.start(second);
-    let term = cluster.copy(third, FIRST).unwrap().term + 1;
-    forge(&mut cluster, [liar, second], FIRST, term, ask(Claim::default()));
+    tell(&mut cluster, voters);
     cluster.run(3 * DEAD_AFTER_MS);
-    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+    read(&mut cluster, "a")
+}
+
+#[test]
+fn an_emptied_copy_takes_back_no_claim_in_a_later_term() {
+    let read = read_after_a_blank_claim(|cluster, [liar, second, third]| {
+        let term = cluster.copy(third, FIRST).unwrap().term + 1;
+        forge(cluster, [liar, second], FIRST, term, ask(Claim::default()));
+    });
+    assert_ne!(read, Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+}
+
+/// It takes no note that was made for its earlier start, so only here does the lie reach it.
+#[test]
+fn nor_does_it_if_it_has_met_the_liar_long_before_the_third() {
+    let read = read_after_a_blank_claim(|cluster, [liar, second, third]| {
+        cluster.lose(move |it| it.touches(second) && it.touches(third) && is_about(it, FIRST));
+        cluster.run(300);
+        let term = cluster.copy(third, FIRST).unwrap().term + 20;
+        forge(cluster, [liar, second], FIRST, term, ask(Claim::default()));
+        assert_eq!(cluster.copy(second, FIRST).unwrap().term, term);
+        cluster.heal();
+    });
+    assert_ne!(read, Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
 }
 
 impl Cluster {
