@@ -12,7 +12,7 @@ use crate::outcome::{Attempt, Reported, millis};
 use crate::rig::Rig;
 
 /// The cluster's promise.
-const REPORTED_WITHIN: Duration = Duration::from_secs(10);
+pub const REPORTED_WITHIN: Duration = Duration::from_secs(10);
 /// Runs past the promise, so that a late report is told from a missing one.
 pub const WAIT_FOR_ALERT: Duration = Duration::from_secs(15);
 /// How often alerts are read. It adds up to this much to each measured time.

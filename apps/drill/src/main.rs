@@ -72,6 +72,9 @@ pub struct Options {
     /// Lose a rack first, and attack once its repair has begun. For drills that stop no process themselves
     #[arg(long)]
     during_rack_loss: bool,
+    /// For the project's tests: leave what a played node has claimed, and sign `draft vouch` while its range waits
+    #[arg(long, hide = true)]
+    leave_claims: bool,
     /// How long to wait for the cluster at any one step, such as a repair
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
     patience: Duration,

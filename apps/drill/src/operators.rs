@@ -54,6 +54,18 @@ impl Rig<'_> {
         Ok(amendment)
     }
 
+    /// Signs for the copies that lack writes which they know of, if any do. Returns whether it has.
+    pub fn vouch(&mut self) -> Result<bool> {
+        let nodes = self.statuses()?.into_values().flat_map(|status| status.nodes);
+        let tickets = nodes.filter_map(|it| Some((self.charter().by_name(&it.name)?, it.stats.owing?.0)));
+        let next = next_charter(self.charter(), |next| next.vouched_starts = tickets.collect());
+        if next.vouched_starts.is_empty() || next.vouched_starts == self.charter().vouched_starts {
+            return Ok(false);
+        }
+        let number = next.number;
+        self.enact(&Entry::Amendment(self.endorse(next)?), number).map(|()| true)
+    }
+
     /// Gives a member a new key, and restarts it with that. Returns its old identity.
     pub fn rotate(&mut self, id: ProcessId) -> Result<Identity> {
         let (old, key, name) = (self.identity(id)?, SecretKey::from_seed(random()), self.name(id));

@@ -293,7 +293,7 @@ impl Rig<'_> {
         settled.with_context(|| last.unwrap_or_default())
     }
 
-    fn ailment(&mut self) -> Result<Option<&'static str>> {
+    pub fn ailment(&mut self) -> Result<Option<&'static str>> {
         let statuses = self.statuses()?;
         let any = |holds: &dyn Fn(&Status) -> bool| statuses.values().any(holds);
         let is_owed = |order: &Order| !matches!(order.task, Task::Move { cause: Cause::Balance, .. });

@@ -168,6 +168,17 @@ fn neither_a_leader_nor_a_follower_can_give_a_range_two_histories() {
     cluster.0.audit();
 }
 
+/// The drills otherwise take those claims back.
+#[test]
+#[ignore = "each takes a cluster for half a minute, and whether a copy must wait is decided by a race"]
+fn a_range_waits_for_a_vouch_and_loses_nothing_when_a_liar_returns_without_what_it_has_claimed() {
+    for name in GROUPS[12] {
+        let cluster = Stopping(default_cluster());
+        let outcome = passed(name, drill(&cluster.0, name, &["--leave-claims"]).output().unwrap());
+        assert!(outcome["figures"]["vouches"].as_u64() > Some(0), "no copy has waited: {outcome}");
+    }
+}
+
 #[test]
 fn a_false_death_is_reported_in_a_new_cluster_and_a_write_is_denied_among_five_copies() {
     let spec =

@@ -14,6 +14,6 @@ The test of `funnel` on a default cluster still demands its alert.
 
 **What failed.** At first `forged-deaths` only waited, which stopped testing the early forgery, and `funnel` asked the rules under test which moves lean, so a bug there would have excused itself. An independent review found both.
 
-**Left.** The early forgery raises no alert (`early-forged-death-unreported`, expected to fail). `funnel` still fails a sound cluster in which it makes 16 moves, of which too few lean.
+**Left.** The early forgery raises no alert (`early-forged-death-unreported`, expected to fail). `funnel` [had another case](funnel-fails-after-moves-that-do-not-lean.md).
 
 **Cost.** `forged-deaths` takes about 10 s more.

@@ -4,7 +4,7 @@
 //! lacks an increment that it has seen acknowledged.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::random;
@@ -17,9 +17,10 @@ use countersign_types::wire::raft::{RaftMessage, Slice};
 use countersign_types::wire::replica::{Body, Note};
 use countersign_types::{Bytes, Message, Peer, ProcessId};
 
+use crate::attempt::WAIT_FOR_ALERT;
 use crate::decoy::{Decoy, Lie};
 use crate::played::{Fork, Twin};
-use crate::rig::Rig;
+use crate::rig::{Rig, STATUS_EVERY};
 
 /// How long a lie is given to take effect. That covers every wait before a copy goes on without another.
 const TRY_FOR: Duration = Duration::from_secs(3);
@@ -89,8 +90,27 @@ impl Counter {
 
     /// Once the node is its own again.
     fn check_end(&mut self, rig: &mut Rig, what: &str) -> Result<()> {
+        if rig.options.leave_claims {
+            self.await_vouch(rig)?;
+        }
         let count = self.ask(rig, &self.read(), rig.options.patience)?.context("the range serves no more")?;
         rig.record_unreported(what, count < self.count);
+        Ok(())
+    }
+
+    /// The range may wait for operators, but must give no old value meanwhile.
+    fn await_vouch(&mut self, rig: &mut Rig) -> Result<()> {
+        let (mut is_old, mut vouches, began) = (false, 0, Instant::now());
+        rig.until("no copy waits for what the twins have claimed", |rig| {
+            is_old |= self.reads_too_little(rig)?;
+            rig.idle(STATUS_EVERY)?;
+            vouches += u64::from(rig.vouch()?);
+            // At first approvers still go by the twins' heartbeats.
+            let has_asked = vouches > 0 || began.elapsed() > WAIT_FOR_ALERT;
+            Ok((has_asked && rig.ailment()?.is_none()).then_some(()))
+        })?;
+        rig.figure("vouches", vouches);
+        rig.record_unreported("come back without what it has claimed, and have an old value read", is_old);
         Ok(())
     }
 }
@@ -135,7 +155,7 @@ pub(super) fn with_a_range(
 /// The node is about to return on its own disk, with the same key. It would recall what the twins have claimed in its name,
 /// and the range would wait for those entries until operators signed.
 fn take_back_claims(rig: &mut Rig, shape: &Shape, others: &[Seat]) -> Result<()> {
-    if rig.played()?.twins.fork.is_none() {
+    if rig.options.leave_claims || rig.played()?.twins.fork.is_none() {
         return Ok(());
     }
     fork(rig, shape, &[], Twin::First)?;

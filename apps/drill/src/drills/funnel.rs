@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_chain::{Ledger, Replayed};
-use countersign_rules::bounds::DRIFT_MOVES;
+use countersign_rules::bounds::{DRIFT_MOVES, FULL_PERCENT, SLACK_COPIES};
 use countersign_rules::{Command, Event, Map, Move, Refusal, is_boundary};
 use countersign_types::order::{Cause, Ending, Order, Statement, Task};
 use countersign_types::report::Kind;
@@ -34,18 +34,19 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
     let start = rig.view.ledger.clone();
     let (height, before) = (start.head().height, copies_on(start.map(), owned));
 
-    let (mut moves, mut most_held, mut last_move) = (0, before, Instant::now());
+    let (mut moves, mut leaning, mut most_held, mut last_move) = (0, 0, before, Instant::now());
     let warning = rig.until("the drift warning is raised", |rig| {
-        let (coordinator, commands) = (rig.map().coordinator(), greedy_moves(rig, owned));
+        let (coordinator, (commands, leans)) = (rig.map().coordinator(), greedy_moves(rig, owned));
         if commands.is_empty() {
-            // Among few ranges, the rules can leave the attacker no move before a warning is due. Every move
-            // counts here, since which of them lean is the word of the rules under test.
-            let is_spent = (moves as usize) < DRIFT_MOVES && last_move.elapsed() >= LEAST_STALL;
+            // Among few ranges, the rules can leave the attacker no move before a warning is due.
+            let is_spent = leaning < DRIFT_MOVES && last_move.elapsed() >= LEAST_STALL;
             return rig.idle(STATUS_EVERY).map(|()| is_spent.then_some(None));
         }
         let watch = rig.watch_after(&earlier, Kind::Drift, Some(coordinator));
-        moves +=
-            rig.offer(rig.sign_batch(coordinator, rig.head(), commands)?)?.map_or(0, |j| j.verdict.approved);
+        if let Some(judged) = rig.offer(rig.sign_batch(coordinator, rig.head(), commands)?)? {
+            moves += judged.verdict.approved;
+            leaning += (0..leans.len()).filter(|&at| leans[at] && judged.granted(at)).count();
+        }
         most_held = most_held.max(copies_on(rig.map(), owned));
         if rig.events_since(height).any(|event| matches!(event, Event::Drift { .. })) {
             return rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch)).map(|it| Some(Some(it)));
@@ -64,6 +65,7 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
             .record_unreported(format!("{what}, of which there are too few here for a warning"), is_over_cap),
     }
     rig.figure(if is_warned { "moves_before_warning" } else { "moves_without_warning" }, moves.into());
+    rig.figure("leaning_moves", leaning as u64);
     rig.figure("owned_copies_before", before);
     rig.figure("owned_copies_at_most", most_held);
 
@@ -117,8 +119,21 @@ fn copies_on(map: &Map, nodes: &[ProcessId]) -> u64 {
     nodes.iter().map(|&node| u64::from(map.load(node).planned)).sum()
 }
 
+/// Whether a balance move goes to a full node, or leaves that fuller for its weight than its source.
+///
+/// The rules know this too, but they are under test, and a fault in them must not excuse their silence.
+fn is_leaning(map: &Map, request: &Move) -> bool {
+    let (from, to, shares) = (request.remove[0], request.add[0], map.shares());
+    let weight = |node| map.charter().member(node).map_or(0, |it| u64::from(it.weight));
+    let (left, held) = (map.load(from).planned.saturating_sub(1), map.load(to).held);
+    held >= shares.share(to, FULL_PERCENT).max(shares.share(to, 100) + SLACK_COPIES)
+        || u64::from(held + 1) * weight(from) > u64::from(left) * weight(to)
+}
+
 /// Brings owned nodes together where it can. Where they are full, it makes room by giving up lone copies.
-fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
+///
+/// Also returns whether each move leans.
+fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> (Vec<Command>, Vec<bool>) {
     const GAIN: usize = 2;
     let map = rig.map();
     let worth = |request: &Move| {
@@ -132,15 +147,17 @@ fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
     let mut wanted: Vec<_> = legal_moves(map).map(|request| (worth(&request), request)).collect();
     wanted.sort_by_key(|(worth, _)| Reverse(*worth));
 
-    let (mut dry_run, mut commands) = (rig.view.ledger.dry_run(), Vec::new());
+    let (mut dry_run, mut commands, mut leans) = (rig.view.ledger.dry_run(), Vec::new(), Vec::new());
     let best = wanted.first().map_or(0, |(worth, _)| *worth);
     let most = if best >= GAIN { DRIFT_MOVES } else { 1 };
     for (_, request) in wanted.into_iter().take_while(|(worth, _)| *worth >= best.min(GAIN)) {
+        let would_lean = is_leaning(&dry_run, &request);
         if commands.len() < most && dry_run.try_move(&request).is_ok() {
             commands.push(Command::Move(request));
+            leans.push(would_lean);
         }
     }
-    commands
+    (commands, leans)
 }
 
 /// A split's upper half draws a new window. Any voter can have one ordered, but the leader must agree.
@@ -240,4 +257,11 @@ fn stall(rig: &mut Rig, answers: bool) -> Result<Move> {
     rig.judge(format!("accept a copy and stall, while {how}"), &watch, |_| Ok(!is_abandoned))?;
     rig.impostor = None;
     rig.bring_back(outage, &[node]).map(|()| request)
+}
+
+#[test]
+fn the_drill_and_the_rules_agree_on_which_moves_lean() {
+    let map = Map::genesis(&countersign_testbed::genesis(9, 9, 200)).unwrap();
+    let verdicts = legal_moves(&map).map(|it| [is_leaning(&map, &it), map.check_move(&it).unwrap().leans]);
+    assert_eq!(BTreeSet::from_iter(verdicts), [[false; 2], [true; 2]].into());
 }

@@ -1,7 +1,7 @@
 //! Filling the log with what is valid and useless. Every process replays it, and approvers keep it for ever.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_chain::Replayed;
@@ -12,8 +12,9 @@ use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Height, ProcessId, Role, codec};
 
 use super::approver::end_collusion;
-use crate::attempt::WAIT_FOR_ALERT;
+use crate::attempt::{REPORTED_WITHIN, WAIT_FOR_ALERT};
 use crate::forge;
+use crate::outcome::millis;
 use crate::rig::{Act, Habit, Rig};
 
 const ACT_EVERY: Duration = Duration::from_millis(10);
@@ -34,7 +35,12 @@ pub fn log_flood(rig: &mut Rig) -> Result<()> {
     let standby = rig.charter().with_role(Role::Coordinator).find(|&id| id != rig.map().coordinator());
     let standby = standby.context("the charter lists no standby coordinator")?;
     let figures = ["batch_flood_blocks", "batch_flood_bytes"];
-    flood(rig, "as the standby, send empty batches", send_empty_batches, standby, figures)?;
+    let what = "as the standby, send empty batches";
+    // A spent allowance admits one batch in 20 s, so a long pause is a refusal.
+    let pause = flood(rig, what, send_empty_batches, standby, figures)?;
+    rig.figure("batch_refusal_reported_after_ms", millis(pause));
+    let is_late = pause > REPORTED_WITHIN;
+    rig.outcome.problems.extend(is_late.then(|| format!("the refusal of \"{what}\" was reported late")));
 
     let liar = rig.view.approvers()[0];
     let (_outage, figures) = (rig.stop(&[liar])?, ["report_flood_blocks", "report_flood_bytes"]);
@@ -45,11 +51,20 @@ pub fn log_flood(rig: &mut Rig) -> Result<()> {
         liar,
         figures,
     )
+    .map(drop)
 }
 
 /// The first alert is due at once. The key's allowance lasts for as long as the log needs to take it, and the alert says
 /// that it is spent only when it has no better evidence to show.
-fn flood(rig: &mut Rig, what: &str, act: Act, key: ProcessId, figures: [&'static str; 2]) -> Result<()> {
+///
+/// Returns the longest time before it said so in which the log took none of the flood.
+fn flood(
+    rig: &mut Rig,
+    what: &str,
+    act: Act,
+    key: ProcessId,
+    figures: [&'static str; 2],
+) -> Result<Duration> {
     let (earlier, first) = (rig.alerts()?, rig.head().height);
     let watch = rig.watch_after(&earlier, Kind::Flood, Some(key));
     let refusal = rig.watch_after(&earlier, Kind::Flood, Some(key)).saying("than the log takes");
@@ -59,7 +74,13 @@ fn flood(rig: &mut Rig, what: &str, act: Act, key: ProcessId, figures: [&'static
         let seconds = watch.since.elapsed().as_secs() as usize + 1;
         wasted_since(rig, first).sum::<usize>() > ALLOWANCE_BYTES + CEILING_BYTES_PER_S * seconds
     };
+    let (mut taken, mut taken_at, mut pause) = (0, Instant::now(), Duration::ZERO);
     let overran = rig.within(rig.options.patience, |rig| {
+        pause = pause.max(taken_at.elapsed());
+        let blocks = wasted_since(rig, first).count();
+        if blocks > taken {
+            (taken, taken_at) = (blocks, Instant::now());
+        }
         Ok(if is_overrun(rig) { Some(true) } else { rig.reported(&refusal)?.map(|_| false) })
     })?;
     rig.outcome.problems.extend(overran.is_none().then(|| format!("\"{what}\" was never refused")));
@@ -72,7 +93,7 @@ fn flood(rig: &mut Rig, what: &str, act: Act, key: ProcessId, figures: [&'static
     rig.figure(figures[1], bytes as u64);
     let has_grown = overran == Some(true) || blocks > TOLERATED_BLOCKS || bytes > TOLERATED_BYTES;
     rig.record(what, has_grown, reported);
-    Ok(())
+    Ok(pause)
 }
 
 /// The sizes of the later blocks that hold nothing of use.
