@@ -69,3 +69,17 @@ fn known_issue_a_key_that_restarts_nothing_loses_the_lease() {
         "it still has the lease"
     );
 }
+
+/// `roll --resume` skips what has restarted since the roll that approvers name.
+#[test]
+#[should_panic(expected = "the roll that was cut short is forgotten")]
+fn known_issue_a_roll_that_was_cut_short_is_remembered_after_another_has_ended() {
+    let (mut rolls, desk) = (Rolls::default(), ProcessId(0));
+    let [cut_short, other] = [0, ROLL_LEASE_MS].map(|began_ms| Roll { id: began_ms, began_ms });
+    for roll in [cut_short, other] {
+        assert_eq!(rolls.handle(roll.began_ms, desk, RollRequest::Claim(roll)).unwrap().roll, roll);
+    }
+    rolls.handle(other.began_ms, desk, RollRequest::Release { id: other.id });
+    let named = rolls.handle(other.began_ms, desk, RollRequest::Look).unwrap().roll;
+    assert_eq!(named, cut_short, "the roll that was cut short is forgotten");
+}

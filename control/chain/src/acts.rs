@@ -204,3 +204,18 @@ fn a_purge_waits_behind_no_other_users_purges_and_no_list_of_users() {
     assert!(first.iter().any(|act| act.kind == purge("real", 1)));
     assert!([first, second].concat().iter().any(|act| act.kind == user(0)), "the users wait for the flood");
 }
+
+#[test]
+#[should_panic(expected = "it waits behind its user's flood")]
+fn known_issue_a_purge_waits_behind_no_flood_of_its_own_user() {
+    let purge = |bytes| ActKind::AskedPurge {
+        user: "flood".into(),
+        span: countersign_types::Span { start: vec![b'x'; bytes].into(), end: None },
+    };
+    let kinds = (0..100).map(|_| purge(4_000)).chain([purge(1)]);
+    let mut waiting =
+        Vec::from_iter(kinds.map(|kind| Waiting { act: Act { kind, ranges: [].into() }, seen: None }));
+    // With such ends, ten records take most of an hour.
+    let records = [(); 10].map(|()| take_in_turns(&mut waiting, |_| true, LEAST_RECORD_BYTES));
+    assert!(records.concat().iter().any(|act| act.kind == purge(1)), "it waits behind its user's flood");
+}

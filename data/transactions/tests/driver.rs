@@ -311,3 +311,17 @@ fn known_issue_a_readers_key_reads_two_keys_that_never_rest() {
     }
     assert_ne!(driver.poll_done().unwrap().1, Err(Failure::Contended), "the reader gets its values");
 }
+
+/// The second write does not want the key for which the first waits, and the first has locked nothing.
+#[test]
+#[should_panic(expected = "it still waits in line")]
+fn known_issue_a_write_of_several_tags_does_not_wait_behind_an_overlapping_one_that_is_stuck() {
+    let mut rig = Rig::default();
+    (0..20).for_each(|_| rig.set(&["a", "b", "c", "z"]));
+    while !rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).is_empty() {}
+    rig.set(&["a", "b", "c", "z"]);
+    rig.set(&["a", "b", "z"]);
+    assert!(matches!(&std::mem::take(&mut rig.asked.0)[..], [(_, stuck)] if stuck.tag == "c"));
+    rig.driver.advance(&mut rig.asked, Now { steady_ms: 600, ..NOW });
+    assert_eq!(rig.grant(), ["a", "b"], "it still waits in line");
+}

@@ -480,8 +480,20 @@ impl Cluster {
 
 /// Clients and operators.
 impl Cluster {
+    /// Routers come first, and then readers.
+    pub fn client_id(&self, number: usize) -> ProcessId {
+        [Role::Router, Role::Reader].map(|role| self.with_role(role)).concat()[number]
+    }
+
+    /// Runs an embedded client with this reader's key, in place of a feeder.
+    pub fn start_as_client(&mut self, id: ProcessId) {
+        let start = Start::at_genesis(self.keys.identity(id), &self.genesis, self.now_ms());
+        let router = Router::open(start, Box::new(self.disk(id).files()), self.now).unwrap();
+        self.running.insert(id, Program::Router(Dispatcher::new(router, 0).into()));
+    }
+
     pub fn dispatcher(&mut self, number: usize) -> &mut Dispatcher {
-        let id = self.with_role(Role::Router)[number];
+        let id = self.client_id(number);
         let Some(Program::Router(router)) = self.running.get_mut(&id) else { panic!("the router is down") };
         router
     }
@@ -512,7 +524,7 @@ impl Cluster {
     pub fn submit_tagged(&mut self, router: usize, tag: u64, command: Command) {
         let now = self.now;
         self.dispatcher(router).submit_across(now, tag, command);
-        self.turn(self.with_role(Role::Router)[router], |_, _, _| {});
+        self.turn(self.client_id(router), |_, _, _| {});
     }
 
     pub fn poll_result(&mut self, router: usize) -> Option<Result<Reply, Failure>> {

@@ -132,6 +132,13 @@ fn no_request_fails_if_one_voter_is_lost_and_another_is_slow() {
     assert_eq!(failures_beside_a_loss(300), [0; 0]);
 }
 
+#[test]
+#[should_panic(expected = "requests fail")]
+fn known_issue_nor_if_its_round_trips_take_400_ms() {
+    let failed = failures_beside_a_loss(400);
+    assert!(failed.is_empty(), "{} requests fail", failed.len());
+}
+
 /// A failover takes about seven of those round trips, which is more than a request may wait.
 #[test]
 fn ranges_soon_serve_again_even_if_that_voter_takes_a_second() {
@@ -159,25 +166,38 @@ fn a_leader_is_accused_of_a_false_stall_only_if_the_learner_is_prompt() {
     assert_eq!([0, 150].map(is_accused), [true, false]);
 }
 
-#[test]
-fn a_large_cluster_makes_a_snapshot_under_writes_although_one_node_is_late() {
+/// The router's messages to and from so many of a range's voters take this long each way.
+#[track_caller]
+fn assert_makes_a_snapshot_under_writes(late_voters: usize, delay_ms: Millis) {
     let mut genesis = testbed::genesis(3, 3, 3);
     let routers = (2..130).map(|number| testbed::member(format!("r{number}"), Role::Router, String::new()));
     genesis.charter.members.extend(routers);
     let mut cluster = Cluster::found(genesis, 0);
-    let (late, router) = (cluster.voters()[2], cluster.with_role(Role::Router)[0]);
+    let (late, router) = (cluster.voters()[3 - late_voters..].to_vec(), cluster.with_role(Role::Router)[0]);
+    let mut queues = Queues::around_all(&late);
     cluster.set("a", "before");
-    cluster.lose(move |sent| sent.touches(late) && sent.touches(router));
+    cluster.lose(move |sent| late.iter().any(|&node| sent.touches(node)) && sent.touches(router));
     let create = Manage::Create { life_ms: 60_000, owner: Default::default() };
     cluster.submit_command(0, Command::Snapshots(create.into()));
-    let mut queues = Queues::around(late);
     let reply = loop {
         cluster.submit(1, Op::Set { key: bytes("a"), value: cluster.now_ms().to_string().into() });
         cluster.run(TICK_MS);
-        queues.pass_on(&mut cluster, |_, _, _| 120);
+        queues.pass_on(&mut cluster, |_, _, _| delay_ms);
         if let Some(reply) = cluster.poll_result(0) {
             break reply;
         }
     };
-    assert!(matches!(&reply, Ok(Reply::Snapshots(it)) if matches!(**it, Managed::Created(..))), "{reply:?}");
+    let is_made = matches!(&reply, Ok(Reply::Snapshots(it)) if matches!(**it, Managed::Created(..)));
+    assert!(is_made, "the snapshot is refused: {reply:?}");
+}
+
+#[test]
+fn a_large_cluster_makes_a_snapshot_under_writes_although_one_node_is_late() {
+    assert_makes_a_snapshot_under_writes(1, 120);
+}
+
+#[test]
+#[should_panic(expected = "the snapshot is refused")]
+fn known_issue_so_it_does_if_two_voters_have_round_trips_of_800_ms() {
+    assert_makes_a_snapshot_under_writes(2, 400);
 }

@@ -49,6 +49,25 @@ fn a_write_that_its_leader_refuses_and_runs_at_once_is_reported_as_done() {
     cluster.run_until("it was reported", |it| it.reported.contains(&Kind::FalseAnswer));
 }
 
+/// The router then sends the write again, and cannot tell which attempt the refusal is for.
+#[test]
+#[should_panic(expected = "it never happened that it was reported")]
+fn known_issue_so_is_a_leader_reported_that_first_says_that_the_key_is_locked() {
+    let mut cluster = Cluster::new(3, 1);
+    let (write, locked) = intercept(&mut cluster, Outcome::Locked);
+    let mut refusal = locked.clone();
+    if let Message::Client(ClientMessage::Responses { responses, .. }) = &mut refusal.message {
+        *responses = responses.iter().map(|it| Response { outcome: Outcome::DiskFull, ..it }).collect();
+    }
+    cluster.lose(|sent| matches!(sent.message, Message::Client(ClientMessage::Writes { .. })));
+    cluster.run(60);
+    cluster.deliver_again(&[locked, refusal, write]);
+    cluster.heal();
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+    assert_eq!(cluster.router(0).counters().cancellations, 1);
+    cluster.run_until("it was reported", |it| it.reported.contains(&Kind::FalseAnswer));
+}
+
 /// The first attempt may have run, so its refusal of the second says nothing about that.
 #[test]
 fn a_leader_that_refuses_a_repeated_attempt_is_not_accused() {

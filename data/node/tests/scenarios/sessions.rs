@@ -44,7 +44,7 @@ pub fn ticket_in(sent: &Sent) -> Option<Ticket> {
 }
 
 /// With a reader and a feeder whose own programs do not run.
-fn with_readers() -> (Cluster, [ProcessId; 2]) {
+pub fn with_readers() -> (Cluster, [ProcessId; 2]) {
     let mut genesis = testbed::genesis(3, 3, 1);
     let names = ["reader", "feeder"];
     genesis.charter.members.extend(names.map(|it| testbed::member(it.into(), Role::Reader, String::new())));

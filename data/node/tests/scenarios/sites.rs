@@ -1,11 +1,14 @@
 //! The loss of a whole site.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use countersign_testbed::{genesis, give_sites};
 use countersign_types::command::{Command, Op};
 use countersign_types::machine::TICK_MS;
 use countersign_types::{Millis, ProcessId, Role};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
 
@@ -42,6 +45,22 @@ fn every_range_of_a_large_cluster_takes_a_write_within_two_seconds_of_a_sites_lo
     site.iter().for_each(|&node| cluster.lose_power(node));
     let took_ms = write_everywhere(&mut cluster);
     assert!(took_ms <= 2_000, "it took {took_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "the failover took")]
+fn known_issue_so_does_every_range_if_one_message_in_twenty_is_lost_too() {
+    for seed in 0..6 {
+        let (mut cluster, site) = three_sites(60, 30, 600);
+        write_everywhere(&mut cluster);
+        let (nodes, random) = (cluster.with_role(Role::Node), RefCell::new(Random::seed_from_u64(seed)));
+        cluster.lose(move |it| {
+            [it.from.id, it.to].iter().all(|id| nodes.contains(id)) && random.borrow_mut().random_bool(0.05)
+        });
+        site.iter().for_each(|&node| cluster.lose_power(node));
+        let took_ms = write_everywhere(&mut cluster);
+        assert!(took_ms <= 2_000, "the failover took {took_ms} ms");
+    }
 }
 
 #[test]

@@ -219,3 +219,57 @@ fn known_issue_a_voter_gets_its_image_though_its_link_to_another_is_cut() {
     let index = cluster.copy(follower, FIRST).unwrap().applied.index;
     cluster.run_until("the voter got its image", |it| it.copy(behind, FIRST).unwrap().applied.index >= index);
 }
+
+#[test]
+#[should_panic(expected = "it never happened that the move ended")]
+fn known_issue_a_move_ends_though_its_new_copy_is_cut_from_a_voter_that_stays() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([_, staying, leaving], newcomer) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    cluster.lose(move |sent| sent.touches(staying) && sent.touches(newcomer));
+    cluster.drain(leaving);
+    cluster.run_until("the move ended", |it| !it.voters().contains(&leaving));
+}
+
+/// The old leader may have passed its last entry, for all that it knows, and only the failed voter could release it.
+#[test]
+#[should_panic(expected = "the range does not serve")]
+fn known_issue_a_range_serves_when_its_leader_returns_with_an_unsent_entry_and_its_successor_has_just_failed()
+{
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, followers @ ..] = cluster.voters();
+    cluster.run(5_000);
+    cluster.write("a");
+    cluster.lose(has_entries);
+    cluster.submit(1, Op::Set { key: bytes("a"), value: bytes("unsent") });
+    cluster.run(60);
+    cluster.crash(cluster.with_role(Role::Router)[1]);
+    cluster.crash(leader);
+    cluster.heal();
+    let successor = |it: &Cluster| followers.into_iter().find(|&node| it.copy(node, FIRST).unwrap().leads);
+    cluster.run_until("another led", |it| successor(it).is_some());
+    cluster.crash(successor(&cluster).unwrap());
+    cluster.start(leader);
+    assert_serves(&mut cluster);
+}
+
+/// As it leaves, the liar hands a voter a note of entries that never were. That voter then consents to no step.
+#[test]
+#[should_panic(expected = "a voter waits for operators")]
+fn known_issue_a_liar_holds_up_no_voter_of_a_range_that_it_has_left() {
+    for place in 0..2 {
+        let mut cluster = Cluster::new(4, 1);
+        let (voter, liar) = (cluster.voters()[place], cluster.voters()[2]);
+        cluster.write("a");
+        cluster.drain(liar);
+        cluster.run_until("the liar had left", |it| it.copy(voter, FIRST).unwrap().shape.version >= 3);
+        let last = cluster.copy(voter, FIRST).unwrap().last;
+        let RaftMessage::Ask(mut ask) = far_claim(last) else { unreachable!() };
+        ask.claim.entrusted = Some(std::mem::take(&mut ask.claim.passed));
+        forge(&mut cluster, [liar, voter], FIRST, last.term, RaftMessage::Ask(ask));
+        cluster.crash(liar);
+        cluster.run(30_000);
+        assert_serves(&mut cluster);
+        assert_eq!(cluster.node(voter).unwrap().owing(), None, "a voter waits for operators");
+    }
+}

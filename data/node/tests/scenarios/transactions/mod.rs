@@ -3,6 +3,7 @@
 mod altered_outcomes;
 mod contention;
 mod down_ranges;
+mod known_issues;
 mod locked_keys;
 mod reads;
 mod rebuilds;
