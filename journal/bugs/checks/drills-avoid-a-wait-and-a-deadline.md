@@ -11,7 +11,7 @@
 
 **Tests.** `a_range_waits_for_a_vouch_and_loses_nothing_when_a_liar_returns_without_what_it_has_claimed`, which is started by hand, and `log-flood` itself. `log-flood` passed 10 runs of 10, with pauses under half a second. With its claims left, `denied-write` passed 16 of 16.
 
-**What failed.** At first the drill signed once, and demanded a wait even after an election that it had lost. `forked-range` passed 10 of 10 so, but `denied-write` failed 3 of 10. In two of those the range did not serve after the vouch. The drill now signs whenever a copy asks, and 4 of the 16 runs took two vouches. Why a second is needed was not traced.
+**What failed.** At first the drill signed once, and demanded a wait even after an election that it had lost. `forked-range` passed 10 of 10 so, but `denied-write` failed 4 of 10. In three of those the range did not serve after the vouch. The drill now signs whenever a copy asks, and 4 of the 16 runs took two vouches. Why a second is needed was not traced.
 
 **Left.** The approver's half of `log-flood` has no such deadline, since its spent allowance still admits a block every 2 s. In each run its first alert, which is timed, was the refusal's.
 
