@@ -139,9 +139,8 @@ impl Lines {
             key_bytes += line.text_bytes();
             let Line { event, key, write, id } = line;
             self.of_write = if write.is_some() { 1 } else { self.of_write + 1 };
-            let record = Record { event, key, write, id, ..self.common.clone() };
-            let is_whole = self.of_write <= WHOLE_LINES;
-            service.log(if is_whole { record } else { Record { address: None, command: None, ..record } });
+            let address = self.common.address.filter(|_| self.of_write <= WHOLE_LINES);
+            service.log(Record { event, key, write, id, address, ..self.common.clone() });
             if key_bytes >= LOT_KEY_BYTES {
                 break;
             }

@@ -149,7 +149,7 @@ pub(crate) const MAX_NAME_BYTES: usize = 1 << 10;
 /// A command gives the access log this many lines at a time, or fewer if their keys are this long together.
 pub(crate) const LOT_LINES: usize = 256;
 pub(crate) const LOT_KEY_BYTES: usize = 32 << 10;
-/// A write's lines beyond so many leave out its address and command, which would be a quarter of a bulk load's wait for the log.
+/// A write's lines beyond so many leave out its address, which would be a seventh of a bulk load's wait for the log.
 pub(crate) const WHOLE_LINES: usize = 8;
 /// In a crowded log it keeps its place in the line for so many lots, which hold the most keys that one transaction may name.
 pub(crate) const LOTS_PER_TURN: usize = 20;

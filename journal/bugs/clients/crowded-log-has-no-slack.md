@@ -16,19 +16,21 @@ The word `NOLOG` was a second bug. A session called the log stalled if it had ta
 | A larger pipe | It helps only the first round. Later the wait is the crowd's lines over the rate |
 | Many keys in one line | Far shorter, but whatever reads the log would have to change |
 | Only a write's first line with `address` and `command` | Built first. But a payment's lines should each stand alone, as a test of the routers demands |
-| **Only its first eight lines with those** | Chosen. Each line still names its user and client |
+| Only its first eight lines with those | It outlasted a pause of 0.8 s. But a reader that picks lines by their command misses keys, as `paused-log-loses-writes` did |
+| **Only its first eight lines with `address`** | Chosen. Each line still names its user, client and command |
 
 **Fix.** That, and `NOLOG` only if the log has taken no one's lines for a second.
 
 | The reader pauses once for | Before | After | After, with 300 keys a command |
 |---|---|---|---|
-| 0.3 s | 95 of 823 fail | None, and the slowest takes 3.18 s | None, 3.03 s |
-| 0.8 s | 393 of 804 fail | None, 3.59 s | None, 3.65 s |
+| 0.3 s | 95 of 823 fail | None, and the slowest takes 3.45 s | None, 3.47 s |
+| 0.5 s | Not run | None, 3.61 s | None, 3.68 s |
+| 0.8 s | 393 of 804 fail | 98 of 890 get `TRYAGAINLATER` | 14 of 297 fail, one with `UNKNOWN` |
 
-These are single runs. The usual wait fell from 3.5 to 2.7 s.
+These are single runs. The usual wait fell from 3.5 to 3.0 s, and the slack rose from 0.1 to 0.6 s.
 
-**Tests.** `a_log_that_is_still_taking_other_clients_lines_is_not_said_to_have_failed`, which failed before the fix, and `only_a_writes_first_keys_repeat_its_address_and_command`, which did too. Both scripts are unchanged.
+**Tests.** `a_log_that_is_still_taking_other_clients_lines_is_not_said_to_have_failed`, which failed before the fix, and `only_a_writes_first_keys_repeat_its_address`, which did too. Both scripts are unchanged.
 
 **Cost.** Finding the address behind a ninth key takes a second look. The script is now further from the limit, so [the order of a crowd](crowded-log-gets-nolog.md) rests on that bug's unit tests.
 
-**Left.** The limit has moved, by calculation from 200 such clients to 260, and is not gone. Beyond it writes are refused, as `known_issue_a_write_outlasts_a_log_that_others_keep_four_seconds_behind` shows.
+**Left.** The limit has moved, by calculation from 200 such clients to 235, and is not gone. Beyond it writes are refused, as `known_issue_a_write_outlasts_a_log_that_others_keep_four_seconds_behind` shows.

@@ -213,14 +213,14 @@ fn writes_whose_connection_closes_before_their_replies_still_get_their_outcomes(
 
 /// A crowd of bulk loaders waits for as long as the log takes to pass all their lines.
 #[test]
-fn only_a_writes_first_keys_repeat_its_address_and_command() {
+fn only_a_writes_first_keys_repeat_its_address() {
     let mut world = World::new();
     world.service.access = AccessLog::new(world.records.clone(), true);
     world.session.set_address(([10, 0, 0, 7], 40_728).into());
     world.call("MULTI; DEL 0 1 2 3 4 5 6 7 8 9; DEL a b; EXEC");
     let records = world.records.0.lock().unwrap();
     let writes = || records.iter().filter(|it| matches!(it.event, Event::Write(_)));
-    assert!(writes().all(|it| it.user.is_some() && it.address.is_some() == it.command.is_some()));
+    assert!(writes().all(|it| it.user.is_some() && it.command.is_some()));
     let whole = writes().filter(|it| it.address.is_some()).map(|it| it.key.as_ref().unwrap()[0] as char);
     assert_eq!((writes().count(), String::from_iter(whole)), (12, "01234567ab".into()));
 }
