@@ -352,9 +352,11 @@
 
 ## Bugs: checks
 
+- [Three drills tested less than they seemed to](bugs/checks/drills-avoid-a-wait-and-a-deadline.md)
 - [Three more drills failed on sound clusters](bugs/checks/drills-fail-on-new-or-wide-clusters.md)
 - [Drills failed on sound clusters with sites or a feeder](bugs/checks/drills-fail-on-sound-clusters.md)
 - [Three drills depended on the pace of the log](bugs/checks/drills-on-a-slow-log.md)
+- [The drill `funnel` failed a sound cluster after moves that do not lean](bugs/checks/funnel-fails-after-moves-that-do-not-lean.md)
 - [A heartbeat could spoil the staging of a dropped write](bugs/checks/heartbeat-reveals-staged-old-disk.md)
 - [An interrupted drill left a range waiting for operators](bugs/checks/interrupted-drill-stops-range.md)
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
@@ -374,9 +376,11 @@
 - [Connections were closed as strangers' with replies owed](bugs/clients/busy-connection-closed-as-stranger.md)
 - [After an outage, a connection that filled its link was refused for good](bugs/clients/busy-connection-refused-for-good.md)
 - [A repeat that was changed, or had others behind it, ran without its `WATCH`](bugs/clients/changed-exec-loses-watch.md)
+- [The access log said `UNKNOWN` for the writes of a connection that had closed](bugs/clients/closed-connection-logs-unknown.md)
 - [A reader could stall a router, or fill its memory](bugs/clients/config-get-stalls-router.md)
 - [Each DEL across tags took a round trip of its own](bugs/clients/cross-tag-deletes-serialize.md)
 - [Near a slow log's capacity, writes got `NOLOG`](bugs/clients/crowded-log-gets-nolog.md)
+- [A stall of 0.3 s failed writes beside a crowded log](bugs/clients/crowded-log-has-no-slack.md)
 - [A router's past date failed other routers' writes](bugs/clients/dates-decide-writes.md)
 - [Declined postings behind one duplicate failed the pipeline](bugs/clients/declines-after-duplicate-fail-pipeline.md)
 - [Commands of a pipeline were answered late, or refused for their size](bugs/clients/deep-pipeline-late-in-outage.md)
@@ -396,9 +400,12 @@
 - [Replies that a stuck read had held up made go-redis resend](bugs/clients/held-replies-make-go-redis-resend.md)
 - [Other replies behind a stuck read still made go-redis resend](bugs/clients/held-replies-still-make-go-redis-resend.md)
 - [A router whose disk hung accepted no new clients](bugs/clients/hung-disk-shuts-out-new-clients.md)
+- [A rename that hung stopped a router from accepting clients](bugs/clients/hung-rename-stops-router.md)
 - [A transaction of 2,601 keys was refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
 - [Followers that lacked a router's new key got an honest leader reported](bugs/clients/lagging-followers-blame-leader.md)
+- [Late refusals and small replies made go-redis resend writes](bugs/clients/late-replies-make-go-redis-resend.md)
+- [A late large reply made redis-py with asyncio resend a write](bugs/clients/late-reply-makes-asyncio-resend.md)
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
 - [After a failover, a `Lock` waited behind the reads that waited for it](bugs/clients/lock-waits-for-its-own-waiters.md)
 - [One logged delete of many keys stalled a router's thread](bugs/clients/logged-delete-stalls-router.md)
@@ -456,7 +463,9 @@
 - [A router's stop reset a busy client's connection, with a reply unread](bugs/clients/sigterm-resets-unread-replies.md)
 - [A log that was read slowly stalled all of a router's clients](bugs/clients/slow-log-stalls-router.md)
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
+- [A slow `SNAPSHOT` at the end of a slow pipeline could have its writes resent](bugs/clients/snapshot-ends-slow-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
+- [A stop cut the slow pipeline of a go-redis 9 that gave no name](bugs/clients/stop-cuts-nameless-go-redis.md)
 - [A stop cut a slow pipeline of go-redis](bugs/clients/stop-cuts-slow-go-redis-pipeline.md)
 - [A stopping router refused a shared connection's commands for five minutes](bugs/clients/stop-never-ends-for-shared-connection.md)
 - [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
@@ -464,6 +473,7 @@
 - [In a long pipeline a delete still overtook a write that got TAGFULL](bugs/clients/tagfull-overtaken-in-long-pipeline.md)
 - [A write overtook one that got DISKFULL, TAGFULL or DISPUTED](bugs/clients/tagfull-overtaken.md)
 - [`TAGFULL` outlasted both of its cures](bugs/clients/tagfull-sticks.md)
+- [Over TLS, a stop ran writes that their clients had given up](bugs/clients/tls-stop-runs-abandoned-write.md)
 - [Writes overtook one that had failed](bugs/clients/tryagain-leaves-a-gap.md)
 - [Two reads made two payments wait for each other](bugs/clients/two-reads-deadlock-payments.md)
 - [An unfinished count showed where other users' keys lie](bugs/clients/unfinished-count-places-others-keys.md)
@@ -638,9 +648,11 @@
 - [A restart during a cut raised `key-shared`](bugs/links/late-bytes-raise-key-shared.md)
 - [A burst of TLS clients let almost none log in](bugs/links/login-storm-livelock.md)
 - [The check of a certificate chain refused good ones, and passed bad ones](bugs/links/pss-chain-refused.md)
+- [A renewal without its intermediate replaced a good certificate](bugs/links/renewal-drops-intermediate.md)
 - [A renewal for another host, or with RSA-PSS over SHA-1, replaced a good certificate](bugs/links/renewal-for-other-hosts.md)
 - [Renewals of a certificate with only a common name were misjudged](bugs/links/renewal-misjudges-common-name.md)
 - [A renewal was taken for hosts that clients would not match with it](bugs/links/renewal-misjudges-hosts.md)
+- [A node's key could make a turn take 53 ms, with notes for a copy that is not there](bugs/links/stray-notes-make-a-long-turn.md)
 - [Three kinds of unusable certificate replaced a good one](bugs/links/unusable-leaf-accepted.md)
 
 ## Bugs: operators
@@ -794,6 +806,7 @@
 ## Bugs: replication
 
 - [An entry that was altered in memory was reported as a fork](bugs/replication/altered-entry-looks-forked.md)
+- [Both ends of a cut went on alone, though they shared two approvers](bugs/replication/both-ends-go-on.md)
 - [A busy follower and its leader flooded each other](bugs/replication/busy-follower-floods-its-leader.md)
 - [A copy dropped entries that only it had committed](bugs/replication/commits-alone.md)
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
