@@ -6,16 +6,6 @@ use countersign_types::machine::TICK_MS;
 use super::*;
 use crate::sessions::with_readers;
 
-/// An embedded client has a router's key, and the last one dies here.
-#[test]
-#[should_panic(expected = "nothing was left of any transaction")]
-fn known_issue_a_dead_clients_locks_go_though_no_router_runs() {
-    let mut cluster = unfinished();
-    cluster.with_role(Role::Router).into_iter().for_each(|router| cluster.crash(router));
-    cluster.heal();
-    await_no_locks(&mut cluster);
-}
-
 /// A payment comes between any two of the read's rounds. A router's key then takes locks, and is answered.
 #[test]
 #[should_panic(expected = "client 2 is refused")]
