@@ -176,6 +176,12 @@ At least six catches are a test that gave up waiting. A drill's bugs are planted
 | `flood-makes-a-node-sit-out` | The test on real processes missed it | Both unit tests caught it |
 | `leave-while-unfit` | | **Still missed** |
 
+## The simulator's and the drills' trials at `2f6aecbd`
+
+`scripts/planted-bugs --jobs 6 simulator drill` caught all 75 trials in 42 minutes, builds included, on a crowded machine: 39 of the simulator, and 36 of drills. The slowest were `confirm-before-passing` at seed 421 and `skip-r9` at 226.
+
+Three catches prove little. `skip-sessions`, `pass-without-the-third` and `promises-name-no-hash` each failed a seed only by a repair that did not end, as a few seeds do with no bug. Those seeds pass without theirs.
+
 ## The escapes, traced
 
 Five bugs had come to pass their scenarios. In each the guard still matters, and the scenario no longer reached it. Each bug is now caught, by a test that passes without it.
