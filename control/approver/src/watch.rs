@@ -142,6 +142,7 @@ impl Watch {
         if let Some((start, _)) = stats.unproved {
             node.unproved = node.unproved.filter(|it| it.0 == start).or(Some((start, now.steady_ms)));
         }
+        stats.follows = stats.follows.or(node.stats.follows);
         node.stats = stats;
 
         // Checking every mark would be costly, so one is checked only when the node may be behind it.

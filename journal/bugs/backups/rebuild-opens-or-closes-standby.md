@@ -16,4 +16,4 @@
 
 **What failed.** The first fix learnt of the standby only from leaders' reports, and its tester took every range's majority away (`leaderless-standby-opened-by-rebuild`). The surviving copies now say so too.
 
-**Left.** That script held in its one run after the fix, but later failed 6 runs of 7 on optimised programs. It kills the copies at once, so approvers have probably yet to hear that they follow. That is not traced.
+That last word could be [stale or empty](stale-heartbeat-opens-standby.md).

@@ -87,6 +87,20 @@ impl DataAccess {
         tearing::slip(&self.access, &panel, live, reason)
     }
 
+    /// Only copies know that they are a standby's, until their nodes' heartbeats have told the approvers. A rebuild
+    /// after the loss of them all goes by that.
+    pub fn await_known_standby(&self) -> Result<()> {
+        let (mut panel, started) = (self.access.connect()?, Instant::now());
+        while !Overview::ask(&mut panel)?.knows_standby() {
+            ensure!(
+                started.elapsed() < PATIENCE,
+                "the approvers have not heard of it; see `countersign status`"
+            );
+            std::thread::sleep(REST);
+        }
+        Ok(())
+    }
+
     pub fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {
         let (folder, charter) = (Folder::new(&self.access.dir)?, panel.charter());
         let asker_will_do = charter.role(panel.asker()).is_some_and(|role| roles.contains(&role));

@@ -7,7 +7,7 @@ use countersign_types::snapshot::{self, Listed};
 use countersign_types::status::NodeState;
 use countersign_types::wire::health::NodeStats;
 
-use crate::inspect::Overview;
+use crate::inspect::{Needed, Overview};
 use crate::output::date;
 
 impl Overview {
@@ -32,6 +32,20 @@ impl Overview {
     /// In a standby, the time before which it has all of the other cluster's writes.
     pub fn followed_ms(&self) -> Option<Millis> {
         self.heard().filter_map(|stats| stats.followed_ms).min()
+    }
+
+    /// What nodes last said of that, for when none is left. One approver's word that it was a standby is enough, since
+    /// a lie can only cause a needless question.
+    pub fn was_standby(&self) -> Option<bool> {
+        let said = Vec::from_iter(self.approvers.iter().filter_map(|it| it.heard_of_standby));
+        let is_denied = said.len() >= Needed::among(self.approvers.len()).0;
+        said.into_iter().max().filter(|&was| was || is_denied)
+    }
+
+    /// Whether the approvers could tell that it was a standby if every copy were lost now. A liar cannot hold this up.
+    pub fn knows_standby(&self) -> bool {
+        let unaware = self.approvers.iter().filter(|it| it.heard_of_standby != Some(true));
+        unaware.count() < Needed::among(self.approvers.len()).0
     }
 
     pub fn snapshots(&self) -> Vec<Listed> {

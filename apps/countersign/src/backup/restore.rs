@@ -115,6 +115,9 @@ async fn restore(args: Args) -> Result<()> {
                                 or run `countersign restore --give-up`",
         ),
     })?;
+    if job.is_for_standby() && left.is_none() {
+        access.await_known_standby().context("the standby is not finished; go on with --resume")?;
+    }
     let Count { keys, ids, bytes } = count;
     let mut written = format!("{keys} keys and {ids} ONCE ids, {}", ByteSize(bytes));
     let mut figures = serde_json::json!({ "keys": keys, "ids": ids, "bytes": bytes, "ranges": own.len() });

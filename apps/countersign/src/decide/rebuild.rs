@@ -76,7 +76,7 @@ pub fn draft(
          copies wait for one, sign `draft vouch` where `countersign status` offers that, and otherwise {GIVE_UP}"
     );
     *findings = survey.assess(&ranges);
-    findings.slips.extend(survey.opened(&ranges, is_standby(panel)?, was_standby(panel)?));
+    findings.slips.extend(survey.opened(&ranges, is_standby(panel)?, Overview::ask(panel)?.was_standby()));
     findings.slips.extend(torn(access, panel, (map, &next))?);
     let steps = survey.steps(&ranges).into_iter().map(|ranges| Entry::Rebuild(unsigned(Rebuild { ranges })));
     let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
@@ -97,7 +97,7 @@ pub fn recheck(access: &Access, panel: &mut Panel, map: &Map, decisions: &[Entry
     let ranges: Vec<_> = named.iter().map(|&(range, _)| range).collect();
     let survey = Survey::take(access, panel, (map, next), &ranges)?;
     let mut slips = survey.assess(&named).slips;
-    slips.extend(survey.opened(&named, is_standby(panel)?, was_standby(panel)?));
+    slips.extend(survey.opened(&named, is_standby(panel)?, Overview::ask(panel)?.was_standby()));
     slips.extend(torn(access, panel, (map, next))?);
     Ok(slips)
 }
@@ -108,12 +108,6 @@ fn is_standby(panel: &mut Panel) -> Result<Option<bool>> {
     let is_open =
         overview.nodes.iter().any(|it| it.state == NodeState::Live && it.stats.leaders > it.stats.restoring);
     Ok(overview.followed_ms().map(|_| true).or(is_open.then_some(false)))
-}
-
-/// What all nodes said of that when the approvers last heard them, lost ones included.
-fn was_standby(panel: &mut Panel) -> Result<Option<bool>> {
-    let nodes = &Overview::ask(panel)?.nodes;
-    Ok(nodes.iter().filter(|it| it.stats.copies > 0).map(|it| it.stats.follows).max())
 }
 
 fn torn(access: &Access, panel: &Panel, (map, next): (&Map, &Charter)) -> Result<Option<Slip>> {

@@ -62,6 +62,9 @@ pub struct ApproverView {
     pub alone_says: Vec<String>,
     /// The approvers and coordinators that it does not hear.
     pub misses: Vec<String>,
+    /// Whether the cluster is a standby, by the last word that it has of each node, lost ones included.
+    #[serde(skip)]
+    pub heard_of_standby: Option<bool>,
 }
 
 impl Overview {
@@ -156,6 +159,7 @@ impl Overview {
                     .map(|it| charter.name(it).to_owned())
                     .filter(is_missed)
                     .collect(),
+                heard_of_standby: status.nodes.iter().filter_map(|it| it.stats.follows).max(),
             }
         };
         let approvers = accounts.iter().map(view).collect();

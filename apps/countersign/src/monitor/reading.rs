@@ -368,6 +368,7 @@ mod tests {
         let (nodes, others) = (vec![node], vec![router("router1"), router("router2")]);
         let rules = RulesVersion::NEWEST.0;
         let approver = ApproverView {
+            heard_of_standby: None,
             misses: Vec::new(),
             name: "a".into(),
             fresh: true,

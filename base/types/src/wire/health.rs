@@ -307,9 +307,10 @@ pub struct NodeStats {
     pub restoring: u32,
     /// In a standby, the Unix time before which those that it leads have all of the other cluster's writes.
     pub followed_ms: Option<Millis>,
-    /// Whether any of its copies is a standby's, led or not.
+    /// Whether any of its copies is a standby's, led or not. `None` while they cannot show that, as on an emptied disk.
+    /// Approvers then keep its last word.
     #[serde(default)]
-    pub follows: bool,
+    pub follows: Option<bool>,
     /// How long ago the last beat in the change feed's archive ended. `None` while the feed is off.
     pub feed_lag_ms: Option<Millis>,
     /// The snapshots that are open in the ranges that it leads.

@@ -35,7 +35,7 @@ impl Node {
         let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
         let Usage { stored_bytes, free_bytes, row_bytes, keys, lacks_memory } = services.store.usage();
-        let mut estimated_bytes = 0_u64;
+        let (mut estimated_bytes, mut follows) = (0_u64, None);
         let (last, was_owing) = (std::mem::take(&mut self.survey), std::mem::take(&mut self.owing));
         self.survey = last.next(env);
         let mut waits = Vec::from_iter(env.local.permit.unsigned_losses().map(|(_, it)| it.since_ms));
@@ -54,7 +54,7 @@ impl Node {
             counted.is_settling |= disputes::is_settling(copy);
             counted.leaders += u32::from(copy.serves());
             counted.snapshots.extend(replica.open_snapshots());
-            counted.follows |= copy.follows_feed();
+            follows = follows.max(copy.follows_feed().then_some(true).or(copy.is_whole().then_some(false)));
             if !copy.summary.closed.is_empty() && copy.serves() {
                 let followed_ms =
                     copy.summary.closed.iter().map(|it| Some(it.stage.followed()?.time_ms)).min().flatten();
@@ -68,6 +68,7 @@ impl Node {
             }
         }
         self.survey.finish(env.me, &mut counted);
+        counted.follows = follows.filter(|&follows| follows || self.survey.has_caught_up);
         // The copies' estimates count overwrites as growth, and the store knows what all of them come to.
         if estimated_bytes > row_bytes {
             let scaled = u128::from(counted.bytes_to_copy) * u128::from(row_bytes);
