@@ -39,6 +39,10 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Stands for every higher stamp that an earlier release took. Those are false, since it counted beats from 0, and no feeder
+    /// might reach them. No write has this stamp, and the feed has a gap before it.
+    pub const FALSE: Self = Self { beat: FIRST_BEATS, count: 0 };
+
     /// Below every write's stamp of this beat.
     pub fn start_of(beat: Beat) -> Self {
         Self { beat, count: 0 }

@@ -79,6 +79,13 @@ pub struct Meaning(pub u8);
 impl Meaning {
     /// That of formats 1 to 6.
     pub const FIRST: Self = Self(1);
+
+    /// What an entry of this meaning makes of its stamp. The limit absorbs all that follow, so copies agree however many of
+    /// those entries an earlier release has applied on each.
+    #[inline]
+    pub fn limit(self, stamp: Stamp) -> Stamp {
+        if self > Self::FIRST { stamp } else { stamp.min(Stamp::FALSE) }
+    }
 }
 
 impl Default for Meaning {
@@ -305,6 +312,7 @@ impl From<Format6Summary> for Summary {
             stamp,
             overruled,
         } = it;
+        let stamp = Meaning::FIRST.limit(stamp);
         Self { chain, marks, changed, resolved, has_transacted, splits, stamp, overruled, ..earlier.into() }
     }
 }

@@ -7,6 +7,7 @@
 use countersign_kv as kv;
 use countersign_types::command::{Effect, Reply, Value};
 use countersign_types::disk::{Space, Store};
+use countersign_types::feed::Stamp;
 use countersign_types::wire::replica::{Summary, Written};
 use countersign_types::{Millis, Span, keys};
 
@@ -43,7 +44,10 @@ pub fn store(change: Change, summary: &mut Summary, store: &mut dyn Store) {
 #[inline]
 pub fn note(Fed { stamp, records, .. }: Fed, summary: &mut Summary, store: &mut dyn Store, env: &Env) {
     summary.stamp = summary.stamp.max(stamp);
-    if let Some(it) = records.filter(|it| !it.tape.bytes().is_empty()) {
+    if stamp == Stamp::FALSE {
+        // Such records have no order, and other copies have dropped them.
+        env.local.records.borrow_mut().begin(&summary.shape.span, stamp);
+    } else if let Some(it) = records.filter(|it| !it.tape.bytes().is_empty()) {
         env.local.records.borrow_mut().file(
             env.local.beats.open(),
             (stamp, &it.home),

@@ -161,7 +161,8 @@ impl Checker {
                     let reply = stated.as_ref().and_then(|it| it.client.as_ref()).map(|(_, reply)| reply);
                     deleted = purge::deleted(&work.job, &copy.raft.members().as_of(index).span, reply);
                     let nothing = || Written { client: None, clock_ms: 0, effects: Vec::new() };
-                    let fed = Fed { stamp: copy.next_stamp(work.stamp), records: None, may_change };
+                    let fed =
+                        Fed { stamp: meaning.limit(copy.next_stamp(work.stamp)), records: None, may_change };
                     let written = stated.or(work.stamp.map(|_| nothing()));
                     written.map_or(Outcome::Nothing, |written| outcome(&work.job, written, fed))
                 }
@@ -217,8 +218,11 @@ impl Checker {
                         Job::Open(_) => stamps::opening(&effects, bounds),
                         _ => stamps::filled(records, &effects),
                     };
-                    let fed =
-                        Fed { stamp: copy.next_stamp(work.stamp), records, may_change: work.may_change() };
+                    let fed = Fed {
+                        stamp: meaning.limit(copy.next_stamp(work.stamp)),
+                        records,
+                        may_change: work.may_change(),
+                    };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
                         self.matched_after = index;

@@ -112,7 +112,7 @@ impl Scrubbing<'_> {
         // An earlier release may have applied it on another copy, and gave it no stamp.
         if !rows.is_empty() && copy.summary.chain != UNCHAINED {
             let (stamp, records) = (
-                copy.summary.stamp.after(Default::default()),
+                copy.summary.meaning.limit(copy.summary.stamp.after(Default::default())),
                 stamps::rulings(&recorded, &copy.shape().span),
             );
             changes::note(

@@ -1,8 +1,10 @@
 //! An entry has one effect, however far ahead of its commit a copy works it out, and in a replay too.
 
 use countersign_kv::{FIRST_MEANING, MEANING};
+use countersign_types::codec;
+use countersign_types::feed::Stamp;
 
-use super::forgeries::{TICKET, counted, logged};
+use super::forgeries::{TICKET, counted, logged, seal};
 use super::*;
 
 #[test]
@@ -17,6 +19,30 @@ fn an_earlier_releases_write_runs_but_takes_no_range_back_to_its_meaning() {
         // The range no longer knows whether a write in an earlier release's session has run.
         assert_eq!(rig.log(&Action::Sealed(write.into())), stated == judged);
         assert_eq!(rig.node.summary(RANGE).unwrap().meaning, judged);
+    }
+}
+
+/// Entries that an earlier release has applied on another copy must leave this one with the same stamp.
+#[test]
+fn a_stamp_from_an_earlier_release_is_one_that_feeders_can_pass() {
+    let far = Stamp { beat: 1 << 62, count: 9 };
+    assert_eq!([FIRST_MEANING, MEANING].map(|it| it.limit(far)), [Stamp::FALSE, far]);
+    assert!(Stamp::start_of(Stamp::FALSE.beat + (1 << 31)).is_possible(0));
+
+    let (mut rig, early) = (Rig::new().opened(), Stamp::start_of(7));
+    let steps = [
+        (FIRST_MEANING, early, early.after(early)),
+        (FIRST_MEANING, Stamp::start_of(Stamp::FALSE.beat + 5), Stamp::FALSE),
+        (FIRST_MEANING, early, Stamp::FALSE),
+        (MEANING, early, Stamp::FALSE.after(early)),
+    ];
+    for (sum, (meaning, stamp, expected)) in (1..).zip(steps) {
+        let session = if meaning == MEANING { TICKET.session } else { 7 };
+        let mut write = logged(&rig, Ticket { session, number: sum as u64, floor: 0 }, sum);
+        let bytes = [&write.write.bytes[..], &codec::encode(&stamp)].concat();
+        (write.meaning, write.write) = (meaning, seal(&rig, bytes.into()));
+        assert!(rig.log(&Action::Sealed(write.into())));
+        assert_eq!(rig.node.summary(RANGE).unwrap().stamp, expected);
     }
 }
 

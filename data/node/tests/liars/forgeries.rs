@@ -97,17 +97,20 @@ pub fn logged(rig: &Rig, ticket: Ticket, sum: i64) -> Logged {
     sealed(rig, ticket, increment(), (&Reply::One(Value::Integer(sum)), &effects))
 }
 
+pub fn seal(rig: &Rig, bytes: countersign_types::Bytes) -> SealedWrite {
+    let (charter, me) = (&rig.genesis.charter, rig.shape.voters[0].node);
+    let sender = charter.member(charter.by_name("r0").unwrap()).unwrap();
+    let (key, mut tags) = (Key::between(rig.node.chain().identity(), &sender.key), Vec::new());
+    push_tag(&mut tags, me, key.seal(&bytes));
+    SealedWrite { charter: 0, tags: tags.into(), bytes }
+}
+
 /// A router's command, with the claim that it has this result.
 pub fn sealed(rig: &Rig, ticket: Ticket, command: Command, (reply, effects): (&Reply, &[Effect])) -> Logged {
-    let (charter, me) = (&rig.genesis.charter, rig.shape.voters[0].node);
-    let (sender, bytes) =
-        (charter.by_name("r0").unwrap(), codec::encode(&Sealed::new(ticket, None, &command)));
-    let (key, mut tags) =
-        (Key::between(rig.node.chain().identity(), &charter.member(sender).unwrap().key), Vec::new());
-    push_tag(&mut tags, me, key.seal(&bytes));
+    let charter = &rig.genesis.charter;
+    let (sender, once_ms) = (charter.by_name("r0").unwrap(), charter.limits.once_ms);
+    let write = seal(rig, codec::encode(&Sealed::new(ticket, None, &command)).into());
     let claim = countersign_node::claim(Some(&command), Some(reply), effects);
-    let (write, once_ms) =
-        (SealedWrite { charter: 0, tags: tags.into(), bytes: bytes.into() }, charter.limits.once_ms);
     Logged {
         meaning: countersign_kv::MEANING,
         clock_ms: 0,

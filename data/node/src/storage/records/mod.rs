@@ -40,6 +40,14 @@ struct Ledger {
 }
 
 impl Ledger {
+    /// For one of an earlier release.
+    fn has_false_stamps(&self) -> bool {
+        let beats = self.bytes.keys().chain(self.ended.iter().map(|(beat, _)| beat)).copied();
+        beats
+            .chain(self.since.parts(&Span::default()).map(|(_, it)| it.beat))
+            .any(|it| it >= Stamp::FALSE.beat)
+    }
+
     /// Forgets the stamps in `since` that the archive has passed. It would otherwise keep every bound that a copy has had.
     fn pass(&mut self, open: Beat, released: Beat) {
         if let Some((_, passed)) = self.passing.take_if(|(beat, _)| *beat <= released) {
@@ -69,13 +77,15 @@ fn all_keys() -> Span {
 }
 
 impl Records {
-    /// Also returns the pulse that was saved with them. Damage to any of them ends them all.
+    /// Also returns the pulse that was saved with them. Damage to any of them ends them all, as does a false stamp.
     pub fn open(
         store: &mut dyn Store,
         damage: &[(Space, Span)],
         most_memory_bytes: usize,
     ) -> Result<(Self, Option<Pulse>), DiskError> {
+        let mut is_false = false;
         let from_format_6 = |(ledger, released, pulse): (Option<Ledger>, Beat, _)| {
+            is_false = ledger.as_ref().is_some_and(Ledger::has_false_stamps);
             let mut past = Past::default();
             past.is_claimed = ledger.is_some() && released > 0;
             (ledger, released, pulse, past)
@@ -84,7 +94,8 @@ impl Records {
         let saved = store.get(Space::Kept, LEDGER_KEY)?.and_then(|row| decode(&row));
         let (ledger, released, pulse, past) = saved.unwrap_or_default();
         let mut records = Self { ledger, released, past, most_memory_bytes, spare: Tape::default() };
-        if damage.iter().any(|(space, span)| *space == Space::Kept && span.overlaps(&all_keys())) {
+        if is_false || damage.iter().any(|(space, span)| *space == Space::Kept && span.overlaps(&all_keys()))
+        {
             records.stop(store);
         }
         records.ledger.iter_mut().try_for_each(|it| it.filed.load(store))?;
