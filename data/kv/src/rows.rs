@@ -2,10 +2,11 @@
 
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Space;
+use countersign_types::restore::RestoreStep;
 use countersign_types::transaction::Ask;
 
 use crate::locks::rows::{self, Subject};
-use crate::{locks, once, snapshot};
+use crate::{backup, locks, once, snapshot};
 
 /// Names a row for operators.
 pub fn describe_row(space: Space, key: &[u8]) -> String {
@@ -60,6 +61,14 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
         }
         Command::Page { span, .. } => space == Space::Data && span.contains(key),
         Command::Snapshot(_) => false,
+        Command::Restore(step) => match &**step {
+            RestoreStep::Advance { .. } => false,
+            RestoreStep::Replay(step) => {
+                step.items.iter().map(backup::row_of).any(|it| it.0 == space && *it.1 == *key)
+                    || (space == Space::Data && step.deltas.iter().any(|(named, _)| **named == *key))
+            }
+            _ => true,
+        },
         _ => true,
     }
 }
@@ -67,9 +76,35 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use countersign_types::Span;
-    use countersign_types::command::Write;
+    use countersign_types::command::{Item, Write};
+    use countersign_types::restore::{Replay, Stage};
 
     use super::*;
+
+    #[test]
+    fn a_standbys_step_depends_only_on_the_rows_that_it_changes() {
+        let (span, stage) = (Span::default(), Stage::Written);
+        let item = |key: &'static str, id: Option<&'static str>| Item {
+            key: key.into(),
+            id: id.map(Into::into),
+            value: None,
+        };
+        let replay = RestoreStep::Replay(Replay {
+            restore: Default::default(),
+            span: span.clone(),
+            from: stage,
+            to: stage,
+            items: vec![item("a", None), item("b", Some("1"))],
+            deltas: vec![("c".into(), 1)],
+        });
+        let opening = RestoreStep::Advance { restore: Default::default(), span, from: Vec::new(), to: None };
+        let dependent = |step: RestoreStep| {
+            let (command, id) = (Command::Restore(step.into()), once::key(b"b", b"1"));
+            let keys = [b"a", b"b", b"c", b"d"].map(|key| depends_on(&command, Space::Data, key));
+            (keys.map(u8::from), depends_on(&command, Space::Once, &id))
+        };
+        assert_eq!([replay, opening].map(dependent), [([1, 0, 1, 0], true), ([0; 4], false)]);
+    }
 
     #[test]
     fn only_the_commands_that_reach_a_row_depend_on_it() {
