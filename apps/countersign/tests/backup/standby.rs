@@ -182,10 +182,14 @@ fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
     assert_eq!(listing(&standby), before);
 }
 
-/// Expects a refusal, and then allows the loss that it names.
 fn promote_with_loss(standby: &Cluster, feed: &str, signer: &str) {
+    promote_despite("loss-after-", standby, feed, signer);
+}
+
+/// Expects a refusal, and then allows the slip of this kind that it names.
+fn promote_despite(kind: &str, standby: &Cluster, feed: &str, signer: &str) {
     let refusal = standby.ask::<Value>(&["standby", "promote", feed, signer]).unwrap_err();
-    let name = refusal.split_whitespace().find(|it| it.starts_with("loss-after-")).expect(&refusal);
+    let name = refusal.split_whitespace().find(|it| it.starts_with(kind)).expect(&refusal);
     standby.ask::<Value>(&["standby", "promote", feed, signer, "--allow", name]).unwrap();
 }
 
@@ -279,6 +283,48 @@ fn a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one() {
         .iter()
         .for_each(|it| fs::write(it.unwrap(), "damaged").unwrap());
     promote_with_loss(&standby, &feed, &signer);
+}
+
+#[test]
+fn a_promotion_can_pass_over_a_damaged_beat_that_only_some_ranges_have() {
+    let source = cluster(1, &["--feeders=1"]);
+    let ((standby, options), mut consumer) = (standby_of(&source), Consumer::new(&source));
+    let (stages, quiet) = (Stages::of(&standby), Span::prefixed(b"~"));
+    let restore = stages.unfinished();
+    let stage = || stages.advance(&restore, &quiet, &[], None).into_iter().map(|it| it.stage).next().unwrap();
+    let first = stage();
+    for _ in 0..3 {
+        call(&mut source.client(), "INCR {bob}");
+        consumer.catch_up();
+    }
+    let [feed, signer] = &options;
+    // This fails only after it has replayed them all.
+    let (source_stages, unfinished) = (Stages::of(&source), Span::prefixed(b"old/"));
+    source_stages.advance(&Restore::default(), &unfinished, &[None], Some(Stage::Writing));
+    let after = spell(SystemTime::now());
+    assert_fails(standby.ask(&["standby", "promote", feed, signer, "--after", &after]), "unfinished-restore");
+    source_stages.advance(&Restore::default(), &unfinished, &[Some(Stage::Writing)], None);
+    // As if these keys had not been told how far they are.
+    stages.advance(&restore, &quiet, &[Some(stage())], Some(first));
+    call(&mut source.client(), "INCR {bob}");
+    consumer.catch_up();
+    source.terminate(&["feeder1"]);
+    let number = first.followed().unwrap().manifest + 1;
+    fs::write(source.dir().join(format!("feed/beats/0000/000/{number:03}")), "damaged").unwrap();
+
+    promote_despite("torn-at-", &standby, feed, signer);
+    assert_eq!(listing(&standby), listing(&source));
+}
+
+#[test]
+fn a_standby_whose_archive_is_lost_can_be_promoted_with_what_it_has() {
+    let source = cluster(1, &["--feeders=1"]);
+    call(&mut source.client(), "INCR {bob}");
+    let (standby, [feed, signer]) = standby_of(&source);
+    source.terminate(&["feeder1"]);
+    fs::remove_dir_all(source.dir().join("feed/beats")).unwrap();
+    promote_despite("torn-at-", &standby, &feed, &signer);
+    assert_eq!(listing(&standby), listing(&source));
 }
 
 #[test]
