@@ -84,6 +84,8 @@ pub async fn check_signature(vault: &Vault, loaded: &Loaded, signer: PublicKey) 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {
     Absent,
+    /// It may have none, and the store does not say.
+    Withheld,
     /// Only its form can be checked.
     WithoutKey,
     WithKey,
@@ -96,9 +98,19 @@ pub async fn check_for_damage(vault: &Vault, loaded: &Loaded) -> Result<Form> {
             "the signature of {vault} is {how}, so it restores only by --digest, and nothing can build on it"
         )
     };
-    match read(vault, loaded).await? {
-        // The earliest backups had none.
-        None if loaded.manifest.terms.is_none() => Ok(Form::Absent),
+    // The earliest backups had none. S3 does not tell whoever may not list the bucket that an object is missing.
+    let may_have_none = loaded.manifest.terms.is_none();
+    let found = match read(vault, loaded).await {
+        Err(error)
+            if may_have_none
+                && matches!(error.downcast_ref(), Some(object_store::Error::PermissionDenied { .. })) =>
+        {
+            return Ok(Form::Withheld);
+        }
+        found => found?,
+    };
+    match found {
+        None if may_have_none => Ok(Form::Absent),
         None => bail!(damaged("missing")),
         Some(Some((None, _))) => Ok(Form::WithoutKey),
         Some(Some((Some(signer), signature))) if loaded.is_signed(signer, &signature) => Ok(Form::WithKey),

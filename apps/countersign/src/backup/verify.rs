@@ -48,6 +48,9 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
         if form == Form::WithKey {
             Spare::check_for_damage(vault, backup).await?;
         }
+        if form == Form::Withheld {
+            note(format_args!("{vault} is too old to need a signature, and the store does not show one"));
+        }
         let is_named = origin.signer().is_some() && backup.digest == chain.newest().digest;
         unchecked.extend((form == Form::WithoutKey && !is_named).then_some(vault));
     }

@@ -286,14 +286,27 @@ fn verify_asks_for_no_spare_manifest_of_an_earlier_releases_backup() {
         let (_, signature): (PublicKey, Signature) = codec::decode(body).unwrap();
         *bytes = [&b"countersign backup signature 1\n"[..], &codec::encode(&signature)].concat();
     }
-    // S3 does not tell whoever may not list a bucket that an object is missing.
-    let without_listing = bucket.link(|bucket, request| {
-        let response = bucket.answer(request);
-        Response { status: if response.status == 404 { 403 } else { response.status }, ..response }
-    });
-    for link in [link, without_listing] {
+    for link in [link, without_listing(&bucket)] {
         link.ask(&source, "backup verify s3://bucket/next");
     }
+}
+
+/// S3 does not tell whoever may not list a bucket that an object is missing.
+fn without_listing(bucket: &Bucket) -> Link {
+    bucket.link(|bucket, request| {
+        let response = bucket.answer(request);
+        Response { status: if response.status == 404 { 403 } else { response.status }, ..response }
+    })
+}
+
+#[test]
+fn nor_does_it_need_a_signature_of_the_earliest_backups() {
+    let (source, bucket) = (cluster(1, &[]), Bucket::default());
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/0.2.0-test-keys.tar.gz");
+    let mut tar = std::process::Command::new("tar");
+    assert!(tar.args(["-xzf", sample, "backup"]).current_dir(source.dir()).status().unwrap().success());
+    crate::moments::copy_archive(&source, "backup", &bucket);
+    without_listing(&bucket).ask(&source, "backup verify s3://bucket/backup");
 }
 
 #[test]
