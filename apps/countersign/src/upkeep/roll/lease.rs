@@ -40,21 +40,31 @@ impl Lease {
         let (granted, (running, ended)) = (Arc::new(Mutex::new(Some(asked))), mpsc::channel());
         let shared = granted.clone();
         let renew = move || {
-            while ended.recv_timeout(WATCH_EVERY) == Err(RecvTimeoutError::Timeout) {
+            let end = loop {
+                match ended.recv_timeout(WATCH_EVERY) {
+                    Ok(()) => break RollRequest::Finish { id: roll.id },
+                    Err(RecvTimeoutError::Disconnected) => break release,
+                    Err(RecvTimeoutError::Timeout) => {}
+                }
                 let asked = Instant::now();
                 let said = ask(&mut panel, RollRequest::Claim(roll)).unwrap_or_default();
                 let mut granted = shared.lock().unwrap_or_else(PoisonError::into_inner);
                 if agreed(&said).is_some_and(|last| last.roll != roll) {
                     *granted = None;
-                    break;
+                    break release;
                 } else if is_granted(&said, roll) {
                     *granted = Some(asked);
                 }
-            }
+            };
             // If this is lost, the lease runs out.
-            ask(&mut panel, release).ok();
+            ask(&mut panel, end).ok();
         };
         Ok(Self { granted, renewer: Some((running, thread::spawn(renew))) })
+    }
+
+    /// For a roll that has no step left.
+    pub fn finish(self) {
+        self.renewer.iter().for_each(|(running, _)| _ = running.send(()));
     }
 
     /// Whether enough of it is left to begin a restart. Fails if another roll has taken it.
