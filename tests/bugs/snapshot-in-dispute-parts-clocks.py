@@ -16,9 +16,11 @@ CONTROL=1: no snapshot is asked for.
 import os
 import signal
 import time
+from pathlib import Path
 
 from kit import Err, isolate, now, until, verdict
-from kit_ranges_lab import alter_row, divided
+from kit_ranges_lab import divided
+from kit_tables import alter, read_table
 
 isolate()
 PAY = ("ONCE", "p1", "ATOMIC", "ADD", "{bank}n", -5000000000, "MIN", 0, "ADD", "{z}n", 5000000000)
@@ -39,7 +41,14 @@ with divided("{m}", nodes=4, racks=4, dead_after="5s", keep_once="20m") as c:
     c.enact("hold", lost, "--for", "10m")
     c.stop([lost])
     time.sleep(2)
-    alter_row(c, altered, b"7351908246", b"1351908246")
+    # A table may also hold a dead block with an earlier version of the row.
+    c.stop([altered], signal.SIGTERM)
+    store = Path(c.processes[altered]["data_dir"]) / "store"
+    found = sum(read_table(table).count(b"7351908246") for table in store.glob("*.table"))
+    print("the balance is in", found, "blocks")
+    for _ in range(found):
+        alter(str(store), b"7351908246", b"1351908246")
+    c.start(altered)
     for _ in range(4):
         time.sleep(3)
         if c.ask("locate", "{bank}")["leader"] == altered:
@@ -49,7 +58,7 @@ with divided("{m}", nodes=4, racks=4, dead_after="5s", keep_once="20m") as c:
     until(
         lambda: r("SET", "a", 1) == b"OK" and c.ask("locate", "{bank}")["leader"] == altered, 10, "the lead"
     )
-    assert isinstance(r(*PAY), Err)
+    assert isinstance(paid := r(*PAY), Err), (paid, r("MGET", "{bank}n", "{z}n"), disputes())
     until(disputes, 20, "the dispute")
     assert r("ONCE", "before", "INCR", "b") == 1
 
