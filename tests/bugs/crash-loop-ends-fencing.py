@@ -21,7 +21,9 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="1h", memory="128MiB") as c:
     r, approvers = c.conn(), c.named(role="approver")
     whole = lambda: c.ask("status")["under_replicated"] == 0
     assert r("SET", "balance", "old") == b"OK"
-    page = lambda: b"".join(path.read_bytes() for path in (c.dir / "run" / "n1").rglob("*") if path.is_file())
+    # The jottings lie beside the page, and are replaced through a file that comes and goes.
+    files = lambda: (path for path in (c.dir / "run" / "n1").rglob("*") if ".jottings" not in path.name)
+    page = lambda: b"".join(path.read_bytes() for path in files() if path.is_file())
     for _ in range(0 if os.environ.get("CONTROL") else 1030):
         c.send(["n1"], signal.SIGTERM)
         while c.runs("n1"):
