@@ -51,10 +51,13 @@ with Cluster(nodes=4, racks=4, ranges=4, dead_after="600s", balance_moves_per_mi
     time.sleep(2)
     for i in range(80):
         until(lambda: r("SET", f"{key}:{i % 8}", os.urandom(256 << 10)) == b"OK", 10, "a write")
+    # A goes on without D only by leave of those approvers that a router hears.
+    c.send(c.named(role="approver"), signal.SIGSTOP)
     c.stop([d], signal.SIGTERM)
     until(lambda: r("SET", key, "new") == b"OK", 20, "the write")
 
     c.stop([a])
+    c.send(c.named(role="approver"), signal.SIGCONT)
     c.cut()
     shutil.rmtree(data)
     shutil.rmtree(c.dir / "run" / a)
