@@ -34,8 +34,15 @@ with Cluster(nodes=3, racks=3, ranges=3, dead_after="10m", memory="128MiB") as c
     )
     try:
         until(lambda: not c.runs(liar), 20, "the drill to take the node's place")
-        if not os.environ.get("CONTROL"):
-            c.cut(honest)
+        # The drill begins only in a healthy cluster, which one with a cut link is not. Then it reads a router's key.
+        key = c.dir / "keys" / f"{c.named(role='router')[0]}.key"
+        kept = key.rename(c.scratch / "key")
+        os.mkfifo(key, 0o600)
+        with key.open("wb") as pipe:
+            if not os.environ.get("CONTROL"):
+                c.cut(honest)
+            pipe.write(kept.read_bytes())
+            kept.rename(key)
         drill.wait(120)
     finally:
         # The drill has started that node again.
