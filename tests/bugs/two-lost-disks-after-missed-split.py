@@ -32,7 +32,12 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="128MiB") as c
         shutil.rmtree(c.processes[name]["data_dir"])
     for name in ("n1", "n2", "n3"):
         c.start(name)
-    time.sleep(10)
+    old = lambda: {name for it in c.ask("alerts") if it["kind"] == "disk-old" for name in it["reporters"]}
+    until(lambda: old() >= {"n1", "n2"}, 30, "the reports of both lost disks")
+    time.sleep(8)  # A vouch within 3 s works.
+    status = c.ask("status")
+    assert all(node["state"] == "live" for node in status["nodes"]), status
+    assert status["without_majority"] == status["ranges"], "the ranges do not wait"
     replies, vouches = [], 0
     while replies != [b"saved"] * 2 and vouches < 3 and not c.cli("draft", "vouch").returncode:
         c.enact("vouch")
