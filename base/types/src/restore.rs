@@ -43,7 +43,7 @@ pub enum Stage {
     },
     /// As `Written`, after a replay. A late copy of a `Load` must not bring back a key that the replay has deleted.
     Replayed,
-    /// As `Replaying`, in a standby, whose replay has no end yet. Its `ONCE` ids expire as those of open keys do.
+    /// As `Replaying`, in a standby, whose replay has no end yet. Its `ONCE` ids expire as the feed goes on.
     Following(Followed),
     /// Counts as the stage at which it began.
     Underway(Underway),

@@ -24,10 +24,13 @@ pub(crate) const END_OF_GROUP: [u8; 2] = [0x00, 0x00];
 /// The time of an id that a restore has loaded. Its period begins only once clients can reach it, so [`upkeep`] dates it.
 pub const UNDATED: Millis = Millis::MAX;
 
+/// Is added to the time of an id in a standby. Only [`upkeep`] ends such a one, and its period begins again at the promotion.
+const IN_STANDBY: Millis = 1 << 62;
+
 /// What is stored for one id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
-    /// When the write ran, by its range's [`Clock`], or [`UNDATED`].
+    /// When the write ran, by its range's [`Clock`], or [`UNDATED`]. A standby marks its own dates.
     pub since_ms: Millis,
     /// Tells a repeat from another write under the same id.
     pub fingerprint: u128,
@@ -35,6 +38,10 @@ pub struct Kept {
 }
 
 impl Kept {
+    pub fn date_ms(&self) -> Option<Millis> {
+        (self.since_ms != UNDATED).then_some(self.since_ms & !IN_STANDBY)
+    }
+
     pub fn encode(&self) -> Bytes {
         codec::with_encoding(self, Bytes::copy_from_slice)
     }
@@ -47,14 +54,15 @@ impl Kept {
 /// What is due for a stored id, in a range that has these keys `closed`: its deletion, its first date, or nothing.
 pub fn upkeep(id_key: &[u8], stored: &[u8], closed: &[Closed], clock: Clock) -> Option<Effect> {
     let change = |value| Effect { space: Space::Once, key: Bytes::copy_from_slice(id_key), value };
-    let redate = |since_ms| Some(change(Some(Kept { since_ms, ..Kept::decode(stored)? }.encode())));
-    let is_open = || !closed.iter().any(|it| is_within(id_key, &it.span) && it.stage.followed().is_none());
-    if crate::is_expired(Space::Once, stored, clock) {
+    let kept = Kept::decode(stored)?;
+    let redate = |since_ms| Some(change(Some(Kept { since_ms, ..kept.clone() }.encode())));
+    match closed.iter().find(|it| is_within(id_key, &it.span)).map(|it| it.stage.followed()) {
+        None if kept.since_ms >= IN_STANDBY => redate(clock.now_ms),
+        Some(Some(_)) if kept.since_ms == UNDATED => redate(IN_STANDBY | clock.now_ms),
+        None | Some(Some(_)) => clock.has_outlived(kept.date_ms()?).then(|| change(None)),
         // A restore that began before format 5 dated its ids as it loaded them.
-        return if is_open() { Some(change(None)) } else { redate(UNDATED) };
+        Some(None) => redate(UNDATED).filter(|_| clock.has_outlived(kept.since_ms)),
     }
-    let is_undated = Kept::decode(stored).is_some_and(|kept| kept.since_ms == UNDATED);
-    if is_undated && is_open() { redate(clock.now_ms) } else { None }
 }
 
 /// Where `id` is kept for the group of `data_key`.
@@ -178,7 +186,8 @@ mod tests {
             Clock { now_ms: 900, once_ms: 10, slack_ms: 0 },
         );
         let after = |since_ms| upkeep(&key(b"a", b"1"), &kept(since_ms), &closed, clock).map(|it| it.value);
-        assert_eq!([UNDATED, 5].map(after), [Some(Some(kept(900))), Some(None)]);
+        assert_eq!([UNDATED, 5].map(after), [Some(Some(kept(IN_STANDBY | 900))), Some(None)]);
+        assert_eq!([IN_STANDBY | 895, IN_STANDBY | 5].map(after), [None, Some(None)]);
     }
 
     #[test]

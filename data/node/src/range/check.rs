@@ -427,11 +427,16 @@ pub fn work_out(
         Job::Abort(_) => Some(Reply::Aborted),
         Job::Expire => {
             let clock = if summary.clock.is_agreed() { clock::for_ids(clock) } else { clock };
-            *effects = expiry::confirm(work.rows(), closed, clock, newest)?;
+            *effects = expiry::confirm(work.rows(), (closed, work.meaning), clock, newest)?;
             None
         }
         Job::ExpireBy(permit) => {
-            *effects = expiry::confirm(work.rows(), closed, clock.ending(permit.outlived.before_ms), newest)?;
+            *effects = expiry::confirm(
+                work.rows(),
+                (closed, work.meaning),
+                clock.ending(permit.outlived.before_ms),
+                newest,
+            )?;
             None
         }
         Job::Open(id) => {

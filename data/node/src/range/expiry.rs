@@ -16,7 +16,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space};
 use countersign_types::order::Seat;
 use countersign_types::restore::Closed;
-use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::wire::replica::{Body, Cursor, Meaning};
 use countersign_types::{Bytes, Millis, Signature};
 
 use super::ahead::Outcome;
@@ -34,11 +34,13 @@ use crate::work::scheduler::Duty;
 /// What a copy's own rows and clock allow of the changes that a leader's pass has found.
 pub fn confirm(
     found: &[Effect],
-    closed: &[Closed],
+    (closed, meaning): (&[Closed], Meaning),
     clock: Clock,
     rows: &mut dyn Rows,
 ) -> Result<Vec<Effect>, DiskError> {
-    let mut effects = Vec::new();
+    // Earlier releases treated a standby's ids as those of open keys.
+    let counts = |it: &&Closed| meaning > Meaning::FIRST || it.stage.followed().is_none();
+    let (closed, mut effects) = (&Vec::from_iter(closed.iter().filter(counts).cloned()), Vec::new());
     for Effect { key, .. } in found.iter().filter(|it| it.space == Space::Once) {
         let stored = rows.get(Space::Once, key)?;
         effects.extend(stored.and_then(|stored| once::upkeep(key, &stored, closed, clock)));
@@ -155,11 +157,15 @@ impl Expiry {
         let (bounds, ids_max) = (copy.shape().span.clone(), env.budgets.step_rows());
         let (closed, present, lives) =
             (copy.summary.closed.clone(), clock::now(copy, env), Lives::of(copy, env));
+        // A standby's ids age only as far as it has the feed. No client can repeat a write between the first cluster's loss
+        // and the promotion.
+        let followed_ms = closed.iter().filter_map(|it| Some(it.stage.followed()?.time_ms)).min();
+        let lag_ms = followed_ms.map_or(0, |ms| env.clock.unix_ms.saturating_sub(ms));
         Some(Task::new(Queue::Walk, move |rows| {
             // A backup reads the ids of its moment, and no old value is kept for one that expires.
             let backed_up = List::load(&bounds, rows)?.backed_up_at().map(|ms| lives.outlived_back_at(ms));
             let before_ms = lives.outlived_at(present.now_ms).min(permit.outlived.before_ms);
-            let before_ms = before_ms.min(backed_up.unwrap_or(Millis::MAX));
+            let before_ms = before_ms.min(backed_up.unwrap_or(Millis::MAX)).saturating_sub(lag_ms);
             let (clock, mut ids, mut free_bytes, mut cutoff_ms) =
                 (present.ending(before_ms), Vec::new(), 0, None);
             let walked = walk::piece(rows, &bounds, &from, Size::Stored(WALK_BYTES), |space, key, value| {
@@ -168,7 +174,7 @@ impl Expiry {
                     (ids, cutoff_ms) = (Vec::new(), Some(before_ms));
                     return false;
                 }
-                let is_new = |kept: Kept| kept.since_ms > began_ms && kept.since_ms != once::UNDATED;
+                let is_new = |kept: Kept| kept.date_ms() > Some(began_ms);
                 if due.is_some() || Kept::decode(value).is_some_and(is_new) {
                     free_bytes += walk::item_bytes(key, value);
                 }

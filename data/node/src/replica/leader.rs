@@ -289,7 +289,9 @@ impl Leader {
             }
         };
         let clock = clock::now(copy, env).ending(permit.outlived.before_ms);
-        let confirm = |newest: &mut Newest| expiry::confirm(&found, &copy.summary.closed, clock, newest);
+        let confirm = |newest: &mut Newest| {
+            expiry::confirm(&found, (&copy.summary.closed, countersign_kv::MEANING), clock, newest)
+        };
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
             Ok(effects) => self.writes.log_upkeep(
                 copy,

@@ -3,7 +3,7 @@
 use countersign_kv::backup::undated;
 use countersign_types::command::{Command, Export, Item, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
-use countersign_types::restore::{Restore, RestoreStep, Stage};
+use countersign_types::restore::{Followed, Restore, RestoreStep, Stage};
 use countersign_types::snapshot::{
     LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
 };
@@ -173,6 +173,43 @@ fn a_restored_ids_period_begins_when_its_keys_are_opened() {
     }
     cluster.run(LIFE_MS);
     assert_eq!(pay(&mut cluster, "{a}", "restored"), 2);
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
+}
+
+/// Takes the keys of [`restoring_an_id`] to the stage of a standby that has the feed until now, or else opens them.
+fn follow(cluster: &mut Cluster, is_promoted: bool) {
+    let followed =
+        Followed { run: 0, begun: 0, manifest: 0, records: 0, hash: 0, time_ms: cluster.now.unix_ms };
+    let (stage, span) = (Some(Stage::Following(followed)), Span::prefixed(b"{a}"));
+    let (from, to) = (vec![Some(Stage::Writing), stage], stage.filter(|_| !is_promoted));
+    let step = RestoreStep::Advance { restore: Default::default(), span, from, to };
+    cluster.ask(0, Command::Restore(step.into())).unwrap();
+}
+
+#[test]
+fn a_standbys_id_outlasts_the_wait_for_its_promotion_by_a_whole_period() {
+    let (mut cluster, _) = restoring_an_id();
+    follow(&mut cluster, false);
+    cluster.run(3 * LIFE_MS);
+    follow(&mut cluster, true);
+    for _ in 1..LIFE_MS / 1000 {
+        assert_eq!(pay(&mut cluster, "{a}", "restored"), 1);
+        cluster.run(900);
+    }
+    cluster.run(LIFE_MS);
+    assert_eq!(pay(&mut cluster, "{a}", "restored"), 2);
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
+}
+
+#[test]
+fn a_standbys_id_expires_while_the_feed_goes_on() {
+    let (mut cluster, _) = restoring_an_id();
+    for second in 0..2 * LIFE_MS / 1000 {
+        assert!(second * 1000 >= LIFE_MS || ids(&mut cluster, None) == ["restored"]);
+        follow(&mut cluster, false);
+        cluster.run(1000);
+    }
+    assert!(ids(&mut cluster, None).is_empty());
     assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
 }
 
