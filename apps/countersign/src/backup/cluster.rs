@@ -40,6 +40,10 @@ pub struct DataAccess {
 )]
 pub struct SnapshotGone;
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; see `countersign status`")]
+pub struct Unavailable(pub Failure);
+
 pub struct Cluster {
     pub id: ClusterId,
     /// The key that opens the data.
@@ -214,7 +218,7 @@ impl Cluster {
                 }
                 Ok(reply) => return Ok(reply),
                 Err(Error::Failed(failure)) if failure.is_transient() || failure == Failure::Unknown => {
-                    ensure!(started.elapsed() < PATIENCE, "{failure}; see `countersign status`");
+                    ensure!(started.elapsed() < PATIENCE, Unavailable(failure));
                     tokio::time::sleep(REST).await;
                 }
                 Err(error) => bail!(plain(&error.to_string())),

@@ -18,7 +18,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use super::Common;
 use super::cipher::IdentityFiles;
 use super::closure::{Closure, Overtaken, settled, spell};
-use super::cluster::DataAccess;
+use super::cluster::{DataAccess, Unavailable};
 use super::fold::Fold;
 use super::limits::*;
 use super::replay::unfinished_slip;
@@ -70,7 +70,7 @@ pub struct Args {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("another `countersign standby` has taken this cluster over")]
+#[error("another `countersign standby` has taken this cluster over, or the standby has been given up")]
 struct Displaced;
 
 #[derive(Debug, thiserror::Error)]
@@ -144,29 +144,44 @@ impl Command {
             .find(|it| it.selection.is_everything());
         let closure = closure
             .context("this cluster is no standby: it has been promoted, or `restore --standby` never ran")?;
-        let mut standby =
-            Standby { args, archive, closure, run: None, ranges: Vec::new(), patience: PROMOTION_STILL_FOR };
+        let mut standby = Standby {
+            args,
+            archive,
+            closure,
+            run: None,
+            ranges: Vec::new(),
+            patience: PROMOTION_STILL_FOR,
+            has_followed: false,
+        };
         loop {
             let ended = match &self {
-                Self::Follow(_) => standby.follow().await,
+                Self::Follow(_) => match standby.follow().await {
+                    Err(error) if error.is::<Displaced>() => match standby.await_promotion().await {
+                        Ok(true) => continue,
+                        waited => waited.map(|_| note(error)),
+                    },
+                    ended => ended,
+                },
                 Self::Promote { after, until, allowed, .. } => standby.promote(*after, *until, allowed).await,
             };
             match ended {
-                Err(error) if error.is::<Astray>() => {
-                    // A follower's late step must not match the stages that it sets from now on.
-                    standby.run = standby.run.map(|it| it.saturating_add(1));
-                    tokio::time::sleep(REST).await
-                }
-                Err(error) if error.is::<Displaced>() && matches!(self, Self::Follow(_)) => {
-                    if !standby.await_promotion().await? {
-                        note(error);
-                        return Ok(());
-                    }
+                Err(error) if error.is::<Astray>() => {}
+                Err(error) if standby.has_followed && is_outage(&error) => {
+                    note(format_args!("{}; trying again", plain(&format!("{error:#}"))));
+                    tokio::time::sleep(RETRY_AT_LEAST_EVERY).await
                 }
                 ended => return ended,
             }
+            // A follower's late step must not match the stages that it sets from now on.
+            standby.run = standby.run.map(|it| it.saturating_add(1));
+            tokio::time::sleep(REST).await
         }
     }
+}
+
+/// Of the standby, or of the archive's store.
+fn is_outage(error: &anyhow::Error) -> bool {
+    error.is::<Unavailable>() || matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }))
 }
 
 struct Standby<'a> {
@@ -179,6 +194,8 @@ struct Standby<'a> {
     ranges: Vec<Staged>,
     /// How long a follower waits for a promotion that changes no stage.
     patience: Duration,
+    /// An error before that may be a slip in the options.
+    has_followed: bool,
 }
 
 impl Standby<'_> {
@@ -229,6 +246,7 @@ impl Standby<'_> {
 
     async fn follow(&mut self) -> Result<()> {
         let (mut reached, mut swept) = (self.take_over(0).await?, Instant::now());
+        self.has_followed = true;
         note(format_args!("following from {}", describe(&reached)));
         loop {
             match self.next(&reached).await? {
@@ -624,4 +642,12 @@ impl Standby<'_> {
             .await?;
         Ok(())
     }
+}
+
+#[test]
+fn a_follower_outlasts_an_outage_but_not_damage() {
+    let store = object_store::Error::Generic { store: "S3", source: "timed out".into() };
+    let errors =
+        [Unavailable(countersign_types::Failure::Unknown).into(), store.into(), anyhow::anyhow!("damaged")];
+    assert_eq!(errors.map(|it: anyhow::Error| is_outage(&it.context("cannot read"))), [true, true, false]);
 }
