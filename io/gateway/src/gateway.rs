@@ -150,7 +150,7 @@ impl Gateway {
         self.stop(|_| false)
     }
 
-    /// Takes no more clients or commands, and returns once clients have the replies to those already taken. `meanwhile` runs
+    /// Takes no more clients or commands, and returns once clients have the replies to those already taken, and their locks are freed. `meanwhile` runs
     /// before each turn, and may change the users. It returns whether to hurry, and no longer wait for slow clients.
     pub fn stop(mut self, mut meanwhile: impl FnMut(&mut Self) -> bool) -> Result<(), GatewayError> {
         self.listener = None;
@@ -166,6 +166,11 @@ impl Gateway {
             if self.loads().all(|load| load.clients == 0) || Instant::now() >= deadline {
                 break;
             }
+            self.turn()?;
+        }
+        // If this is the last router, no one else may free their locks, and no backup could be taken.
+        let deadline = deadline.min(Instant::now() + Duration::from_millis(CLEAR_WITHIN_MS));
+        while self.gauges.total().has_transactions && Instant::now() < deadline {
             self.turn()?;
         }
         self.records.save(&mut self.router);

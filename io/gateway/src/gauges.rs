@@ -30,6 +30,8 @@ pub struct Counts {
     pub output_bytes: u64,
     pub socket_reads: u64,
     pub socket_writes: u64,
+    /// Whether its thread has steps of transactions left, which may come after their replies.
+    pub has_transactions: bool,
 }
 
 /// What one thread's router has done and holds.
@@ -102,6 +104,7 @@ impl Gauges {
             output_bytes: a.output_bytes + b.output_bytes,
             socket_reads: a.socket_reads + b.socket_reads,
             socket_writes: a.socket_writes + b.socket_writes,
+            has_transactions: a.has_transactions || b.has_transactions,
         })
     }
 }

@@ -19,6 +19,8 @@ pub(crate) const ACCEPTS_PER_TURN: usize = 64;
 pub(crate) const STOP_WITHIN_MS: Millis = 300_000;
 /// Every command is answered within 4 s.
 pub(crate) const HURRIED_STOP_WITHIN_MS: Millis = 5_000;
+/// After its last client, a stop waits this long at most for locks to be freed. That outlasts a failover.
+pub(crate) const CLEAR_WITHIN_MS: Millis = 4_000;
 /// The rest of a pipeline is served for this long after a stop has begun, which leaves it time to be answered. Then it is refused.
 pub(crate) const SERVE_WHILE_STOPPING_MS: Millis = 1_000;
 /// A short request that may be a stopping connection's last waits this long before it runs. By then a client with a timeout of

@@ -337,7 +337,8 @@ impl Shard {
         }
     }
 
-    pub fn end_turn(&mut self, now_ms: Millis) {
+    pub fn end_turn(&mut self, now_ms: Millis, has_transactions: bool) {
+        self.counts.has_transactions = has_transactions;
         self.post(now_ms);
         self.evict_anonymous();
     }

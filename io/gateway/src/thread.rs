@@ -116,7 +116,7 @@ impl Thread {
             self.hand_out_results(now);
             self.shard.give_output(now.steady_ms, if is_divided { WRITES_IN_A_ROW } else { usize::MAX });
             if self.shard.unwritten() == 0 {
-                self.shard.end_turn(now.steady_ms);
+                self.shard.end_turn(now.steady_ms, !self.dispatcher.transactions().is_idle());
                 return Ok(());
             }
         }

@@ -30,6 +30,32 @@ pub enum Admission {
     Refuse,
 }
 
+/// Where its client stands in a transaction, by the requests that have been read. Some may have yet to start.
+#[derive(Debug, Default)]
+pub(super) struct Bracket {
+    is_queuing: bool,
+    is_watching: bool,
+    /// Whether input ends with this transaction.
+    is_last: bool,
+}
+
+impl Bracket {
+    fn is_open(&self) -> bool {
+        self.is_queuing || self.is_watching
+    }
+
+    fn note(&mut self, command: Option<CommandId>) {
+        match command.map(CommandId::name) {
+            Some("multi") => self.is_queuing = true,
+            Some("watch") => self.is_watching = true,
+            Some("unwatch") => self.is_watching = false,
+            Some("exec" | "discard") if !self.is_queuing => {}
+            Some("exec" | "discard" | "reset") => (self.is_queuing, self.is_watching) = (false, false),
+            _ => {}
+        }
+    }
+}
+
 impl Session {
     /// Consumes `input`, which may end anywhere, and which the client had begun to send at `arrived_ms`. Give it no
     /// more than [`Session::wanted_bytes`]. A few bytes can ask for a long reply, or many round trips, so it stops if the session fills up,
@@ -114,7 +140,9 @@ impl Session {
                 }
                 request => request,
             };
-            self.ending = matches!(request, Request::Quit | Request::Fatal(_));
+            self.bracket.note(command);
+            self.ending = matches!(request, Request::Quit | Request::Fatal(_))
+                || (self.bracket.is_last && !self.bracket.is_open());
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
             self.held.pending_bytes += bytes;
             let admission = if self.pace.is_overdue() { Admission::Refuse } else { admission };
@@ -143,7 +171,13 @@ impl Session {
         self.waiting.iter_mut().for_each(|request| request.admission = Admission::Refuse);
     }
 
-    /// Whether it takes no more input, after `QUIT` or a protocol error.
+    /// If its client is within a transaction or has watches, takes no input beyond their end. Returns whether that is so.
+    pub fn end_after_transaction(&mut self) -> bool {
+        self.bracket.is_last = self.bracket.is_open();
+        self.bracket.is_last
+    }
+
+    /// Whether it takes no more input, after `QUIT`, a protocol error or its last transaction.
     pub fn is_ending(&self) -> bool {
         self.ending
     }

@@ -53,6 +53,7 @@ use crate::tags::named_keys;
 use crate::transaction::Transaction;
 pub use closed::Closed;
 pub use input::Admission;
+use input::Bracket;
 use logging::Logging;
 use order::Order;
 use output::Output;
@@ -109,6 +110,7 @@ pub struct Session {
     parser: Parser,
     login: Login,
     transaction: Transaction,
+    bracket: Bracket,
     waiting: VecDeque<Waiting>,
     starting: Starting,
     lanes: Lanes,
@@ -118,7 +120,7 @@ pub struct Session {
     pace: Pace,
     held: Held,
     output: Output,
-    /// Set by `QUIT` and by a protocol error, after which input is ignored.
+    /// Set by `QUIT`, a protocol error or the end of its last transaction, after which input is ignored.
     ending: bool,
 }
 
@@ -128,6 +130,7 @@ impl Session {
             parser: Parser::default(),
             login: Login::new(service.next_connection_id()),
             transaction: Transaction::default(),
+            bracket: Bracket::default(),
             waiting: VecDeque::new(),
             starting: Starting::default(),
             lanes: Lanes::default(),

@@ -29,10 +29,13 @@ pub(super) enum LastByte {
 }
 
 impl Connection {
-    /// A client that would resend its pipeline from the start is first read to the end of it.
+    /// A client that would resend its pipeline from the start is first read to the end of it. Any other is read to the end
+    /// of its transaction, whose rest it might otherwise send to another router, to run by itself.
     pub fn stop(&mut self, now_ms: Millis) {
         self.stopping_ms.get_or_insert(now_ms);
-        if !self.session.resends_pipelines() || self.is_stranger() {
+        let reads_on =
+            self.session.resends_pipelines() || (!self.is_hurried && self.session.end_after_transaction());
+        if !reads_on || self.is_stranger() {
             self.finish();
         }
     }
@@ -50,7 +53,10 @@ impl Connection {
 
     /// Whether it is stopping, and has read all that has come of the last pipeline.
     fn may_have_all(&self) -> bool {
-        self.stopping_ms.is_some() && self.takes_input() && !self.has_input()
+        self.stopping_ms.is_some()
+            && self.session.resends_pipelines()
+            && self.takes_input()
+            && !self.has_input()
     }
 
     #[inline]
@@ -152,6 +158,11 @@ impl Connection {
         }
         if self.has_stopped_serving(now_ms) {
             self.session.refuse_waiting();
+        }
+        if !self.session.resends_pipelines()
+            && self.stopping_ms.is_some_and(|it| now_ms >= it + HUNG_CLIENT_MS)
+        {
+            self.finish();
         }
         let hangs = !self.stream.is_writable() && now_ms >= self.moved_ms() + HUNG_CLIENT_MS;
         if (lacks_login && self.is_stranger())

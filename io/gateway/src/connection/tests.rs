@@ -730,3 +730,38 @@ fn a_stop_never_cuts_the_pipeline_of_a_go_redis_that_gives_no_name() {
         assert!(pair.connection.takes_input(), "at {now_ms} ms");
     }
 }
+
+/// A client that reconnects by itself would run the rest outside the transaction, or without its watches.
+#[test]
+fn a_stop_closes_no_connection_within_a_transaction() {
+    for (before, rest, replies) in [
+        ("MULTI\r\nECHO a\r\n", &["PING\r\n", "EXEC\r\nMULTI\r\n"][..], 7),
+        ("MULTI\r\nUNWATCH\r\n", &["DISCARD\r\nPING\r\n"], 3),
+        ("WATCH a\r\n", &["MULTI\r\n", "DISCARD\r\n"], 3),
+        ("WATCH a\r\n", &["UNWATCH\r\nPING\r\n"], 2),
+        ("MULTI\r\nEXEC\r\n", &[], 2),
+    ] {
+        let mut pair = Pair::of("Lettuce", "6");
+        pair.send(before);
+        pair.turn(0);
+        pair.connection.stop(0);
+        for requests in rest {
+            pair.turn(600);
+            assert!(pair.connection.takes_input() && pair.fetched.ends_with('\n'), "{before}");
+            pair.send(requests);
+            pair.turn(600);
+        }
+        pair.turn(600);
+        assert_eq!((pair.replies(), pair.client.read(&mut [0]).unwrap()), (replies, 0), "{before}");
+    }
+}
+
+#[test]
+fn but_it_waits_for_none_for_good() {
+    let mut pair = Pair::of("Lettuce", "6");
+    pair.send("MULTI\r\n");
+    pair.turn(0);
+    pair.connection.stop(0);
+    pair.turn(HUNG_CLIENT_MS);
+    assert_eq!((pair.replies(), pair.client.read(&mut [0]).unwrap()), (1, 0));
+}
