@@ -199,6 +199,7 @@ impl Node {
         {
             env.chain.insist_on_replay();
         }
+        env.starts.resume_recovery();
         // Damage to data alone spares the other copies, but the replay may have missed a split's child.
         skipped.retain(|&range| !replicas.gone.contains_key(&range) && !env.chain.map().is_replaced(range));
         let is_damaged = !is_intact || !damage.is_empty() || store_ends_at.is_some() || !skipped.is_empty();

@@ -338,8 +338,12 @@ impl Environment for Env {
         }
     }
 
-    fn has_lost_disk(&self) -> bool {
-        self.starts.uncollected.is_some()
+    fn has_lost_disk(&self, range: RangeId) -> bool {
+        self.starts.is_fenced(range) && !self.is_written_off(range)
+    }
+
+    fn resumes_recovery(&self) -> bool {
+        self.starts.is_resumed
     }
 
     fn is_vouched(&self, node: ProcessId) -> bool {

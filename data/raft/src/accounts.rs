@@ -120,6 +120,9 @@ pub(crate) struct Account {
     pub recalled: Option<Box<Link>>,
     /// The index of that, even after the log has it again.
     pub noted_before: Index,
+    /// This copy has lost its disk, and may have passed as far as this on the other's promise. That need not have been
+    /// on a quorum, so it binds this copy only for as long as it binds the other.
+    pub pledged: Option<Box<Link>>,
     /// The debt that operators have forgiven or vouched for. Its node may return with an empty disk, and recall that.
     pub waived: Option<Box<Link>>,
     /// How far it has shown, by their hash, that it has passed this copy's very entries.
@@ -141,8 +144,6 @@ pub(crate) struct Account {
 pub(crate) struct Accounts {
     pub others: SmallVec<[Account; 2]>,
     pub passed: Link,
-    /// Its last promise as one of three voters. Its leader had synced that entry too, so an honest range never drops it.
-    pub last_promise: Link,
     /// How far it has asked for notes in this term.
     pub asked: Index,
     /// The entry of this term that it passes as soon as its leader has, or 0. See `openings`.
@@ -166,6 +167,8 @@ pub(crate) struct Accounts {
     pub inherited: Index,
     /// The term in which operators last revoked a member, or let the range go on without what a disk has lost.
     pub pardoned_in: Option<Term>,
+    /// Operators have given up whatever it may have passed before it lost its disk.
+    pub is_waived: bool,
     /// It has long lacked a debt that its log contradicts, or its leader lacks too.
     /// It does not stand, so that the creditor can be elected.
     pub is_yielding: bool,
@@ -204,6 +207,7 @@ impl Account {
             entrusted: None,
             recalled: None,
             noted_before: 0,
+            pledged: None,
             waived: None,
             shown: 0,
             witness: None,
@@ -219,13 +223,14 @@ impl Account {
     /// Whether the two have met, and nothing that it has said is still open. That is so for nearly every write.
     #[inline]
     pub fn is_square(&self) -> bool {
-        let Self { is_met, is_excused, is_gone, early, witness, recalled, debt, .. } = self;
+        let Self { is_met, is_excused, is_gone, early, witness, recalled, pledged, debt, .. } = self;
         is_met
             & !is_excused
             & !is_gone
             & early.is_none()
             & witness.is_none()
             & recalled.is_none()
+            & pledged.is_none()
             & debt.is_none()
     }
 
@@ -272,6 +277,7 @@ impl Account {
         let is_paid =
             |link: &Link| link.at.term < passed.term || (link.at.index <= passed.index && log.includes(link));
         self.recalled.take_if(|link| is_paid(link));
+        self.pledged.take_if(|link| is_paid(link));
         let Some(Debt { passed: theirs, link, .. }) = self.debt.as_deref().cloned() else { return };
         if log.holds_link(&theirs) {
             self.raise_credit(theirs.at.index);
@@ -344,8 +350,11 @@ impl Account {
     pub fn owed(&self, doubt: Position, log: &Log) -> Position {
         let index = self.promised.max(self.doubt).min(log.last_within(doubt));
         let held = Position { term: log.term_at(index).unwrap_or(log.base().term), index };
-        let noted = self.debt.as_ref().map_or(held, |debt| debt.link.at);
-        Position { term: held.term.max(noted.term), index: held.index.max(noted.index) }
+        let noted = self.debt.iter().map(|debt| debt.link).chain(self.pledged.as_deref().copied());
+        noted.fold(held, |most, Link { at, .. }| Position {
+            term: most.term.max(at.term),
+            index: most.index.max(at.index),
+        })
     }
 
     /// The two meet, and it says that it has noted this. An honest range has committed that, so it may be a debt again.
@@ -380,7 +389,13 @@ impl Account {
     pub fn lacked(&self, log: &Log) -> Option<&Link> {
         let debt = self.debt.as_deref().filter(|debt| !log.includes(&debt.link));
         let first = debt.map(|debt| if log.includes(&debt.passed) { &debt.link } else { &debt.passed });
-        first.or_else(|| self.recalled.as_deref().filter(|link| !log.includes(link)))
+        first.or_else(|| self.forgotten().find(|link| !log.includes(link)))
+    }
+
+    /// What this copy may have passed, by the other's word alone.
+    #[inline]
+    pub fn forgotten(&self) -> impl Iterator<Item = &Link> {
+        self.recalled.iter().chain(&self.pledged).map(|link| &**link)
     }
 
     /// Whether approvers have yet to hold the first deposit of a term for it.
@@ -395,7 +410,7 @@ impl Account {
 
     /// All the entries that it has named and that this copy must keep.
     fn claimed(&self) -> impl Iterator<Item = Link> {
-        self.debt.iter().flat_map(|debt| [debt.link, debt.passed]).chain(self.recalled.as_deref().copied())
+        self.debt.iter().flat_map(|debt| [debt.link, debt.passed]).chain(self.forgotten().copied())
     }
 
     /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`, nor for an
@@ -453,6 +468,13 @@ impl Accounts {
             (!account.is_voter
                 || if account.is_gone { account.is_leaving } else { account.is_met || account.is_excused })
                 && account.lacked(log).is_none()
+        })
+    }
+
+    /// Whether it has heard from every voter what it may have passed before it lost its disk, and has that again.
+    pub fn is_reminded(&self, log: &Log) -> bool {
+        self.voters().all(|it| {
+            (it.is_met || it.is_excused || it.is_gone) && it.forgotten().all(|link| log.includes(link))
         })
     }
 
@@ -536,7 +558,7 @@ impl Accounts {
         Claim {
             passed: self.passed,
             asked,
-            doubt,
+            doubt: doubt.max(account.pledged.as_ref().map(|link| link.at)),
             entrusted: recalled.filter(|link| !log.includes(link)).or(relied_on),
             has_forgotten: !account.is_met,
         }

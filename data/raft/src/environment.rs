@@ -43,8 +43,13 @@ pub trait Environment {
         false
     }
 
-    /// Whether this start has found the node's disk to be old or emptied.
-    fn has_lost_disk(&self) -> bool {
+    /// Whether the range's copy has yet to recover from a disk that was old or emptied. A restart does not end that.
+    fn has_lost_disk(&self, _range: RangeId) -> bool {
+        false
+    }
+
+    /// Whether an earlier start had found that already, and may have taken entries since.
+    fn resumes_recovery(&self) -> bool {
         false
     }
 

@@ -222,12 +222,13 @@ impl Recovery {
     }
 
     /// Ends recovery if the log is now good enough.
-    pub fn check_caught_up<C: Change>(&mut self, state: &State<C>) {
+    pub fn check_caught_up<C: Change>(&mut self, state: &State<C>, env: &dyn Environment) {
         let last = state.log.last();
         if let Phase::CatchingUp { best, .. } = self.phase
             && last >= best
             && state.has_log()
             && !state.awaits_save
+            && (!state.is_lost(env) || state.accounts.is_reminded(&state.log))
         {
             self.phase = Phase::Done { known: best.index.max(last.index) };
         }

@@ -127,6 +127,12 @@ impl<C: Change> State<C> {
         }
     }
 
+    /// Whether it may have backed answers that its disk knows nothing of.
+    pub fn is_lost(&self, env: &dyn Environment) -> bool {
+        let shape = self.members.committed();
+        env.has_lost_disk(shape.range) && !self.accounts.is_waived && shape.voters.contains(&self.me)
+    }
+
     pub fn has_log(&self) -> bool {
         matches!(self.data, Data::Whole | Data::OnlyLog)
     }

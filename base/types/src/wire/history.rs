@@ -43,8 +43,8 @@ pub struct Answer {
     pub claim: Claim,
     /// As much of the asker's claim as the sender is now bound by.
     pub noted: Link,
-    /// For an asker that has yet to meet the sender: the last entry that it may have passed on the sender's promise, if
-    /// that entry was then on a quorum's disks.
+    /// For an asker that has yet to meet the sender, or has a doubt: the last entry that it may have passed on the
+    /// sender's promise, and that the sender has not passed itself.
     pub promised: Option<Link>,
     /// How far the question claimed. Whatever is noted beyond that is left from an earlier one, and may yet be lowered.
     pub claimed: Index,

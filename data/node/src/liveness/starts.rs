@@ -66,6 +66,8 @@ pub struct Starts {
     heeded: Vec<StartId>,
     /// If this start has found its disk to be old or emptied.
     pub uncollected: Option<Uncollected>,
+    /// An earlier start had found that already.
+    pub is_resumed: bool,
     /// The copies that are fenced only as a precaution. Either damage has spared them, or they had recovered in this very
     /// process when a peer objected. That peer's own disk may be the old one, and then it objects to every voter.
     pub intact: BTreeSet<RangeId>,
@@ -152,6 +154,14 @@ impl Starts {
         self.saved.recovered_in = kept.into_iter().map(|range| (range, self.recovered_in(range))).collect();
         (self.saved.others_recovered_in, self.is_changed) = (0, true);
         self.saved.history.forget_blank();
+    }
+
+    /// An earlier start may have found the disk lost, and ended before its peers had collected its deposits.
+    pub fn resume_recovery(&mut self) {
+        let SavedStarts { recovered_in, others_recovered_in, history, .. } = &self.saved;
+        if !history.began_blank() && recovered_in.values().chain([others_recovered_in]).any(|&it| it == 0) {
+            (self.is_resumed, self.uncollected) = (true, Some(Uncollected::default()));
+        }
     }
 
     /// The copy may have lost promises, so it must hear from every voter to recover, whatever operators say.

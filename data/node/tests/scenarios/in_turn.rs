@@ -192,8 +192,7 @@ fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_noted_before_it_rest
 }
 
 /// The two meet before the third copy has heard from any approver.
-#[test]
-fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_has_yet_to_hear_of() {
+fn meet_before_collecting(restarts: bool) {
     for (mut cluster, cast @ [.., third]) in each_cast() {
         cluster.lose(move |sent| sent.touches(third));
         cluster.write("c");
@@ -204,7 +203,21 @@ fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_has_yet_to_hear_of()
             cluster.lose(is_parcel);
             cluster.start(cast[1]);
         });
+        if restarts {
+            cluster.restart(cast[1]);
+            cluster.run(10_000);
+        }
         cluster.heal();
         assert_is_not_gone(&mut cluster, "a");
     }
+}
+
+#[test]
+fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_has_yet_to_hear_of() {
+    meet_before_collecting(false);
+}
+
+#[test]
+fn nor_if_the_emptied_node_restarts_meanwhile() {
+    meet_before_collecting(true);
 }

@@ -43,7 +43,7 @@ impl<C: Change> Raft<C> {
         self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
         match self.state.accept(from, slice, check, out) {
             Fit::Through(index) => {
-                self.recovery.check_caught_up(&self.state);
+                self.recovery.check_caught_up(&self.state, env);
                 self.promise_through(index, env, out);
                 self.review(env, out);
                 // A copy that is at odds with another may just have begun a new term, or dropped entries.
@@ -264,7 +264,7 @@ impl<C: Change> Raft<C> {
                 self.role = Role::Follower { leader };
             }
         }
-        self.recovery.check_caught_up(&self.state);
+        self.recovery.check_caught_up(&self.state, env);
         let leader = self.following(env);
         match self.recovery.next_source(&self.state, leader, env) {
             Some(source) if !self.state.has_log() => self.state.request_image(source, out),
@@ -301,7 +301,7 @@ impl<C: Change> Raft<C> {
                 self.state.send(from, RaftMessage::Fetch { after: index }, out);
             }
             Fit::TooFar => self.state.request_image(from, out),
-            Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&self.state),
+            Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&self.state, env),
         }
     }
 

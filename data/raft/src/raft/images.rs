@@ -72,7 +72,7 @@ impl<C: Change> Raft<C> {
     /// Those entries have brought it up to date, or it can get no more for now.
     pub fn end_catch_up(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.abandon_image();
-        self.recovery.check_caught_up(&self.state);
+        self.recovery.check_caught_up(&self.state, env);
         self.greet_leader(env, out);
     }
 
@@ -121,7 +121,7 @@ impl<C: Change> Raft<C> {
     pub fn handle_saved(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         self.state.awaits_save = false;
         self.review(env, out);
-        self.recovery.check_caught_up(&self.state);
+        self.recovery.check_caught_up(&self.state, env);
         if self.state.has_log() {
             self.greet_leader(env, out);
         }

@@ -173,6 +173,7 @@ impl<C: Change> Raft<C> {
         let lacks_quorum =
             is_overdue && is_leader && accounts.awaited.is_some_and(|(index, _)| index > wanted);
         let is_lock = accounts.may_not_drop(log);
+        let may_be_released = account.pledged.as_ref().is_some_and(|link| log.contradicts(link));
         let is_barred = || {
             accounts.voters().any(|it| {
                 (env.is_out(it.seat.node) || !env.hears(it.seat.node)) && !self.does_without(it, env)
@@ -182,7 +183,12 @@ impl<C: Change> Raft<C> {
             || lacks_quorum
         {
             Some(Reason::News(wanted))
-        } else if !account.is_met || account.untold > 0 || is_lock || accounts.odds.is_some() {
+        } else if !account.is_met
+            || account.untold > 0
+            || is_lock
+            || accounts.odds.is_some()
+            || may_be_released
+        {
             Some(Reason::News(0))
         } else if is_leader && self.holder_up(env).is_some() {
             Some(Reason::Debt)
@@ -291,7 +297,8 @@ impl<C: Change> Raft<C> {
         let noted = self.take_claim((from, term), &ask.claim, false, env);
         let State { accounts, log, .. } = &self.state;
         let account = accounts.others.iter().find(|it| it.seat == from).expect("it has an account");
-        let owed = ask.claim.doubt.map_or(Position::default(), |doubt| account.owed(doubt, log));
+        let is_lost = self.state.is_lost(env) && !self.recovery.is_done();
+        let owed = ask.claim.doubt.map(|doubt| if is_lost { doubt } else { account.owed(doubt, log) });
         let overruled =
             ask.would_drop.filter(|link| log.contradicts(link) && accounts.is_voter && self.may_answer());
         let (passed, base) = (accounts.passed.at.index, log.base().index);
@@ -300,18 +307,22 @@ impl<C: Change> Raft<C> {
         let asked = ask.claim.asked.filter(|it| term == self.state.term && it.at.index >= base);
         let claimed = asked.unwrap_or(ask.claim.passed).at.index;
         let claim = accounts.claim_to(account, env.is_vouched(from.node), self.state.commit.index, log);
-        let is_binding =
-            |it: &Link| (passed + 1..=account.promised).contains(&it.at.index) && log.holds_link(it);
+        // While it is only joining, the older voters have promised or noted all that anyone has passed.
+        let members = &self.state.members;
+        let votes = members.committed().voters.contains(&self.state.me) || members.current().count() > 2;
+        let doubted =
+            if ask.claim.has_forgotten { Some(log.last()) } else { ask.claim.doubt }.filter(|_| votes);
+        let promised = doubted.map(|end| account.promised.max(account.doubt).min(log.last_within(end)));
         // If its log lacks the note, that may be a liar's other history.
-        let promised = Some(accounts.last_promise)
-            .filter(|it| ask.claim.has_forgotten && is_binding(it) && log.includes(&noted));
+        let promised =
+            promised.filter(|&it| it > passed && log.includes(&noted)).and_then(|it| log.link_at(it));
         let answer = RaftMessage::Answer(Box::new(Answer {
             nonce: ask.nonce,
             claim,
             noted,
             promised,
             claimed,
-            owed,
+            owed: owed.unwrap_or_default(),
             overruled,
             waived: account.waived.as_deref().copied(),
             witness: witness.unwrap_or_default(),
@@ -331,9 +342,11 @@ impl<C: Change> Raft<C> {
         answer: &Answer,
         env: &dyn Environment,
     ) {
+        let has_lost_disk = self.state.is_lost(env) && !self.recovery.is_done();
         let State { accounts, log, term: own_term, .. } = &mut self.state;
         let may_recall = accounts.pardoned_in.is_none();
-        let is_lost = may_recall && !log.includes(&answer.noted);
+        // It may have been given those entries again already, and nothing else would keep it from dropping them.
+        let is_lost = may_recall && (has_lost_disk || !log.includes(&answer.noted));
         let (passed, claimed) = (accounts.passed, accounts.passed.at.index.max(accounts.asked));
         let Some(account) = accounts.of(from) else { return };
         let mut is_current = false;
@@ -352,11 +365,11 @@ impl<C: Change> Raft<C> {
             if !std::mem::replace(&mut account.is_met, true) {
                 account.entrust(answer.noted, log);
                 account.noted_before = if is_lost { answer.noted.at.index } else { 0 };
+                account.recalled = is_lost.then(|| answer.noted.into());
                 // A disk that is kept still has whatever this copy passed on a promise.
-                let promised =
-                    answer.promised.filter(|it| may_recall && env.has_lost_disk() && !log.includes(it));
-                let lost = is_lost.then_some(answer.noted).into_iter().chain(promised);
-                account.recalled = lost.max_by_key(|link| link.at).map(Box::new);
+                account.pledged = answer.promised.filter(|_| has_lost_disk).map(Box::new);
+            } else if account.pledged.is_some() {
+                account.pledged = answer.promised.map(Box::new);
             }
         }
         account.recalled.take_if(|link| answer.waived == Some(**link));
@@ -510,7 +523,9 @@ impl<C: Change> Raft<C> {
     /// what this copy has told it, and need not be waiting itself. So it is told that it may stop.
     pub fn waive(&mut self) {
         let State { accounts, log, .. } = &mut self.state;
+        accounts.is_waived = true;
         for account in &mut accounts.others {
+            account.pledged = None;
             let lacked = account.debt.as_ref().map(|debt| debt.link).filter(|link| !log.includes(link));
             account.waived = lacked.map(Box::new).or(account.waived.take());
         }

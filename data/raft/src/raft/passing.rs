@@ -21,7 +21,7 @@ impl<C: Change> Raft<C> {
         let owed = |it: &Account| {
             it.promised
                 .max(it.doubt)
-                .max(it.recalled.as_ref().map_or(0, |link| link.at.index))
+                .max(it.forgotten().map(|link| link.at.index).max().unwrap_or(0))
                 .max(it.debt.as_ref().map_or(0, |debt| debt.link.at.index))
         };
         accounts
@@ -158,13 +158,17 @@ impl<C: Change> Raft<C> {
     /// Compares what the other copies have said with a log that may have grown since.
     #[inline(never)]
     fn catch_up_accounts(&mut self, env: &dyn Environment) {
+        let is_lost = self.state.is_lost(env) && !self.recovery.is_done();
         let State { accounts, log, commit, heard_commit, term, .. } = &mut self.state;
         // A crash would take back what it has passed beyond its disk, and must not take a debt with that.
         let passed = log.link_at(accounts.synced.max(log.base().index)).map(|link| link.at);
         let passed = passed.filter(|it| it.index < accounts.passed.at.index).unwrap_or(accounts.passed.at);
         for account in &mut accounts.others {
             account.catch_up(passed, commit.index, log);
-            account.is_excused = !account.is_met && env.is_out(account.seat.node);
+            // Only the other can tell it what it has lost.
+            account.is_excused = !account.is_met
+                && env.is_out(account.seat.node)
+                && !(is_lost && env.deposits_for(account.seat.node));
             account.apart.iter_mut().for_each(|it| it.is_awaited &= env.deposits_for(account.seat.node));
             // A node that said so by mistake and then failed could never take it back.
             account.is_gone = account.is_gone && !env.is_out(account.seat.node);
@@ -272,7 +276,12 @@ impl<C: Change> Raft<C> {
         let passed = |account: &Account| self.passed_by(account);
         let allows = |account: &Account| match account {
             _ if account.lacked(log).is_some() => Some(passed(account)),
-            _ if !account.is_voter || self.does_without(account, env) => None,
+            _ if !account.is_voter || account.is_gone => None,
+            _ if self.does_without(account, env) => {
+                // Its disk is lost. A deposit of any entry that it has taken since would hide what the other has noted.
+                let own = if env.resumes_recovery() { 0 } else { accounts.inherited };
+                (!account.is_met && !account.is_excused).then(|| own.max(passed(account)))
+            }
             // It may yet tell this copy of entries that its disk has lost.
             Account { is_met: false, .. } => Some(passed(account)),
             // The only voter that is left may also take it past its turning point.
@@ -336,10 +345,7 @@ impl<C: Change> Raft<C> {
     /// Promises the other followers its log through this entry of the present term. Its disk must have that, or a crash
     /// would take the promise back.
     #[inline]
-    pub(super) fn promise_followers(&mut self, link: Link, env: &dyn Environment, out: &mut Vec<Output>) {
-        if self.has_three_voters() && self.state.accounts.is_voter {
-            self.state.accounts.last_promise = link;
-        }
+    pub(super) fn promise_followers(&self, link: Link, env: &dyn Environment, out: &mut Vec<Output>) {
         let State { accounts, .. } = &self.state;
         for account in accounts.voters().filter(|account| accounts.leader != Some(account.seat)) {
             if env.hears(account.seat.node) || !env.is_out(account.seat.node) {

@@ -172,10 +172,16 @@ fn known_issue_a_liar_spoils_no_follower_that_its_deposed_leader_has_left_out() 
 }
 
 #[test]
-#[should_panic(expected = "another history")]
-fn known_issue_three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar() {
+fn three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar() {
     let first = EMPTIED_SEEDS + TOGETHER_SEEDS;
     run(Cast::Three, first..first + 5_000);
+}
+
+#[test]
+fn five_voters_back_no_other_history_after_a_lost_disk_beside_a_liar() {
+    for first in [EMPTIED_SEEDS, EMPTIED_SEEDS + TOGETHER_SEEDS] {
+        run(Cast::Five, first..first + 2_000);
+    }
 }
 
 #[test]

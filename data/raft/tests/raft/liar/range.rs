@@ -64,6 +64,8 @@ pub struct View {
     seated: Option<Seat>,
     sends_early: bool,
     is_emptied: bool,
+    /// It has been emptied, and its disk has yet to say that it has recovered.
+    is_fenced: bool,
     is_vouched: bool,
     notebook: BTreeMap<(ProcessId, Bond), Deposit>,
     /// The nodes without which it may answer reads.
@@ -111,11 +113,16 @@ impl Environment for View {
     }
 
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
-        if self.is_emptied { Trust::Never } else { Trust::Proved }
+        if self.is_fenced { Trust::Never } else { Trust::Proved }
     }
 
-    fn has_lost_disk(&self) -> bool {
-        self.is_emptied
+    fn has_lost_disk(&self, _: RangeId) -> bool {
+        self.is_fenced
+    }
+
+    /// An emptied disk has no entries of its own anyway.
+    fn resumes_recovery(&self) -> bool {
+        true
     }
 
     fn is_vouched(&self, _: ProcessId) -> bool {
@@ -253,6 +260,7 @@ impl Range {
                 seated: (cast == Cast::Move).then_some(seat(JOINER)),
                 sends_early: false,
                 is_emptied: false,
+                is_fenced: false,
                 is_vouched: false,
                 notebook: BTreeMap::new(),
                 granted: Vec::new(),
@@ -473,7 +481,8 @@ impl Range {
         self.trace(|| format!("{} loses its disk", me.node.0));
         let copy = &mut self.copies[at];
         (copy.durable, copy.unsynced) = (Disk::empty(self.first_shape.clone(), Data::Whole), Vec::new());
-        (copy.member, copy.view.is_emptied) = (Member::start(me, copy.durable.clone()), true);
+        copy.member = Member::start(me, copy.durable.clone());
+        (copy.view.is_emptied, copy.view.is_fenced) = (true, true);
         (copy.view.notebook, copy.view.out, copy.view.granted) = Default::default();
         self.messages.retain(|it| it.to != me);
         self.restart(at);
@@ -603,6 +612,7 @@ impl Range {
     fn sync(&mut self, at: usize) {
         self.deposit(at);
         let receipts = std::mem::take(&mut self.copies[at].receipts);
+        self.copies[at].view.is_fenced &= !self.raft(at).is_ready();
         for (disk, waiting) in std::mem::take(&mut self.copies[at].unsynced) {
             self.copies[at].durable = disk;
             waiting.into_iter().for_each(|output| self.emit(at, output));
