@@ -169,6 +169,12 @@ impl Env {
         !local.is_stopping && waits.into_iter().all(is_recent)
     }
 
+    /// Whether approvers have long held none of its deposits, so that it backs nothing beside a voter that is out.
+    pub fn lacks_receipts(&self) -> bool {
+        let is_late = |since| self.now() - since >= self.peers.patience(NO_RECEIPT_MS);
+        self.local.depositor.unheld().any(|(peer, since)| self.is_out(peer) && is_late(since))
+    }
+
     /// Whether another node is silent here, or has been retired.
     pub fn has_failed(&self, node: ProcessId) -> bool {
         node != self.me && (!self.hears(node) || self.role(node).is_none())

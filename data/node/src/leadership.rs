@@ -82,6 +82,19 @@ impl Leadership {
         out.need(Duty::TickLater);
         let (index, since) = *self.awaited.get_or_insert((raft.log().last().index, now));
         let holds = |node| node == env.me || raft.follower_holds(node, index);
+        // One that is out holds it up too, if approvers take none of this node's deposits. They may take another's.
+        if env.lacks_receipts() && shape.voters.iter().any(|seat| env.deposits_for(seat.node)) {
+            let is_able = |&node: &ProcessId| {
+                node != env.me
+                    && holds(node)
+                    && env.hears(node)
+                    && env.isolation(node).is_some_and(|it| !it.is_unsettled)
+            };
+            if let Some(able) = shape.succession().find(is_able).filter(|_| now > since) {
+                self.awaited = None;
+                return shape.seat_of(able);
+            }
+        }
         let holds_up = |seat: &Seat| !holds(seat.node) && !env.is_out(seat.node);
         if now - since < env.peers.patience(HELD_UP_MS)
             || !shape.is_quorum(holds)

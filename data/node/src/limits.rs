@@ -240,6 +240,8 @@ pub const APPROVER_SILENT_MS: Millis = 5 * HEARTBEAT_MS / 2;
 pub const DEPOSITS: Rate = Rate { per_s: 24_000, burst: 64 };
 /// For each peer. They hold a deposit for each of a thousand ranges.
 pub const PARCELS_IN_FLIGHT: usize = 32;
+/// A node hands over the ranges that are held up once a parcel has waited for this long. Approvers that fail or restart cost less.
+pub const NO_RECEIPT_MS: Millis = 2000;
 /// The page is written anew once it has grown by this much.
 pub const JOTTED_BYTES: usize = 1 << 20;
 /// A peer may leave deposits for so many ranges that the map has yet to give this node. They are kept for so many heartbeats.

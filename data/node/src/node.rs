@@ -273,7 +273,7 @@ impl Machine for Node {
 impl Node {
     pub(crate) fn new(mut executor: Executor) -> Self {
         let (age, heartbeats, server) = Default::default();
-        let teller = Teller::open(executor.env.chain.files());
+        let (teller, pardons) = (Teller::open(executor.env.chain.files()), Pardons::new(&executor.env));
         Self {
             executor,
             age,
@@ -285,7 +285,7 @@ impl Node {
             survey: Survey::default(),
             lags: Lags::default(),
             strays: Strays::default(),
-            pardons: Pardons::default(),
+            pardons,
             owing: Owing::default(),
             teller,
             load_counted_at: 0,

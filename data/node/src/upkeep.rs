@@ -171,7 +171,8 @@ pub fn keep_missed(executor: &mut Executor, insists: bool) {
     let Executor { env, replicas, services, .. } = executor;
     let held = |range| replicas.get(range).map_or(Index::MAX, |replica| replica.unwanted_through());
     let is_sole = |range| replicas.state(range).is_some_and(|copy| copy.is_sole_holder(env));
-    services.missed.review(held, is_sole, &mut *services.store, env);
+    let commits_alone = |range| replicas.state(range).is_some_and(|copy| copy.raft.commits_alone());
+    services.missed.review(held, is_sole, commits_alone, &mut *services.store, env);
     if !insists && env.peers.silent().next().is_none() && services.missed.bytes() == 0 {
         return;
     }

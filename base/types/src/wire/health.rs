@@ -237,7 +237,7 @@ pub struct Isolation {
     pub routers: u16,
     /// Whether any could not, or it was much slower than its peers, now or lately.
     pub on_probation: bool,
-    /// Whether that is likely to happen again soon.
+    /// Whether that is likely to happen again soon, or approvers take none of its deposits. No range goes back to it then.
     pub is_unsettled: bool,
     /// Nodes that approvers hear and it does not.
     pub nodes: Vec<ProcessId>,

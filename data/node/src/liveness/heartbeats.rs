@@ -332,7 +332,8 @@ impl Heartbeats {
     /// If it changes, the ranges that this node leads may have a better leader.
     fn set_isolation(&mut self, nodes: Vec<ProcessId>, env: &mut Env) {
         let (routers, on_probation) = (self.complaints.len() as u16, self.cost.on_probation);
-        let is_unsettled = self.relapses.is_unsettled(env.now(), on_probation, env.peers.thinning());
+        let is_unsettled =
+            self.relapses.is_unsettled(env.now(), on_probation, env.peers.thinning()) || env.lacks_receipts();
         let isolation =
             Isolation { routers, on_probation, is_unsettled, nodes, ..env.local.isolation.clone() };
         env.peers.has_changed |=

@@ -129,10 +129,14 @@ impl MissedLogs {
     }
 
     /// Deletes what every voter now holds, and gives up what has grown too large for the disk.
+    ///
+    /// Entries that no other voter has committed go last. An honest voter has those in its memory, which bounds them. So
+    /// more than that is a liar's doing, and must not fill the disk.
     pub fn review(
         &mut self,
         held: impl Fn(RangeId) -> Index,
         is_sole: impl Fn(RangeId) -> bool,
+        commits_alone: impl Fn(RangeId) -> bool,
         store: &mut dyn Store,
         env: &Env,
     ) {
@@ -148,14 +152,18 @@ impl MissedLogs {
         let outweighs_rows =
             bytes > MISSED_LEAST_BYTES && bytes > MISSED_RANGE_SIZES * store.usage().row_bytes;
         self.0.values_mut().for_each(|stretch| stretch.outweighs_rows = outweighs_rows);
-        if bytes > 0
-            && (env.local.disk_full || bytes > store.usage().free_bytes / MISSED_FREE_SHARE)
-            && let Some((&range, largest)) = self
-                .0
-                .iter_mut()
-                .filter(|(range, _)| !is_sole(**range))
-                .max_by_key(|(_, stretch)| stretch.bytes)
-        {
+        if bytes == 0 || !(env.local.disk_full || bytes > store.usage().free_bytes / MISSED_FREE_SHARE) {
+            return;
+        }
+        let (alone, mut spare): (Vec<_>, Vec<_>) = self
+            .0
+            .iter_mut()
+            .filter(|(range, _)| !is_sole(**range))
+            .partition(|(range, _)| commits_alone(**range));
+        if alone.iter().map(|(_, it)| it.bytes).sum::<u64>() > env.options.pending_bytes as u64 {
+            spare.extend(alone);
+        }
+        if let Some((&range, largest)) = spare.into_iter().max_by_key(|(_, stretch)| stretch.bytes) {
             largest.give_up(range, store);
         }
     }

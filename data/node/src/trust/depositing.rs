@@ -33,7 +33,10 @@ impl Depositor {
                 let id = (env.starts.saved.history.first_id(), self.serial);
                 let parcel = env.chain.identity().sign(Parcel { peer, id, deposits });
                 let logged_at = env.local.notebook.add_own(&parcel.value, wal);
-                sent.insert(id, Sent { parcel, holders: BTreeSet::new(), due_ms: 0, logged_at });
+                sent.insert(
+                    id,
+                    Sent { parcel, holders: BTreeSet::new(), packed_ms: env.now(), due_ms: 0, logged_at },
+                );
             }
         }
     }

@@ -10,6 +10,7 @@ use countersign_types::{Millis, ProcessId, RangeId, Signed};
 pub(super) struct Sent {
     pub(super) parcel: Signed<Parcel>,
     pub(super) holders: BTreeSet<ProcessId>,
+    pub(super) packed_ms: Millis,
     pub(super) due_ms: Millis,
     /// This node's own disk must have it too.
     pub(super) logged_at: Lsn,
@@ -38,6 +39,11 @@ impl Depositor {
         let lane = self.lanes.entry(peer).or_default();
         lane.latest.insert(deposit.range, deposit);
         lane.unpacked.insert(deposit.range);
+    }
+
+    /// Each peer for which a parcel waits, and since when.
+    pub fn unheld(&self) -> impl Iterator<Item = (ProcessId, Millis)> {
+        self.lanes.iter().filter_map(|(&peer, lane)| Some((peer, lane.sent.values().next()?.packed_ms)))
     }
 
     pub fn note_receipts(&mut self, approver: ProcessId, ids: &[ParcelId]) {

@@ -17,15 +17,18 @@ use crate::limits::{FRUITLESS_TERMS, OWING_MS};
 use crate::replica::copy::Replica;
 use crate::transfer::single_source;
 
-#[derive(Default)]
 pub struct Pardons {
     /// The node has read the command log to its end since it started. An emptied one first reads decisions of long ago.
     has_caught_up: bool,
-    /// As of the last amendment.
+    /// As of the last amendment, or of the start.
     vouched: BTreeMap<ProcessId, u64>,
 }
 
 impl Pardons {
+    pub fn new(env: &Env) -> Self {
+        Self { has_caught_up: false, vouched: env.chain.charter().vouched_starts.clone() }
+    }
+
     pub fn tick(&mut self, env: &Env) {
         self.has_caught_up = self.has_caught_up || env.chain.is_fresh(env.clock);
     }

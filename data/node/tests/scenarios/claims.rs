@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 use crate::altered::bodies;
-use crate::cluster::{Cluster, FIRST, Sent, bytes};
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes};
 
 /// Every start is long past.
 fn steady(nodes: usize, ranges: usize) -> Cluster {
@@ -138,8 +138,7 @@ fn a_range_serves_while_any_one_link_is_cut_and_when_either_end_then_dies() {
 }
 
 /// The entries are more than a node has room for, and the one end lacks them.
-#[test]
-fn a_range_serves_when_the_leader_at_one_end_of_a_cut_withdraws_with_entries_on_their_way() {
+fn withdraw_with_entries_on_their_way(free_bytes: Option<usize>) {
     for (place, is_both_ways) in [(1, false), (1, true), (2, false), (2, true)] {
         let mut cluster = steady(3, 3);
         let (leader, end) = (cluster.voters()[0], cluster.voters()[place]);
@@ -150,6 +149,9 @@ fn a_range_serves_when_the_leader_at_one_end_of_a_cut_withdraws_with_entries_on_
             }
             _ => matches!(it, Body::Missed { .. }),
         };
+        if let Some(free_bytes) = free_bytes {
+            cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_capacity(free_bytes as u64));
+        }
         // So the other end's claim comes first, and the next leader commits before that end has caught up.
         cluster.lose(move |it| {
             let is_late = it.to == end && bodies(it).iter().any(has_entries);
@@ -162,6 +164,17 @@ fn a_range_serves_when_the_leader_at_one_end_of_a_cut_withdraws_with_entries_on_
         cluster.run(10_000);
         cluster.write("a");
     }
+}
+
+#[test]
+fn a_range_serves_when_the_leader_at_one_end_of_a_cut_withdraws_with_entries_on_their_way() {
+    withdraw_with_entries_on_their_way(None);
+}
+
+/// The entries take more than their share of the free space.
+#[test]
+fn so_it_does_on_tight_disks() {
+    withdraw_with_entries_on_their_way(Some(16 * LOG_BYTES));
 }
 
 #[test]
@@ -331,4 +344,30 @@ fn known_issue_a_range_fails_over_while_one_approver_is_down_and_another_answers
     [approvers[3], cluster.voters()[0]].into_iter().for_each(|id| cluster.crash(id));
     cluster.lose(move |sent| sent.touches(approvers[0]) && is_claim(sent));
     cluster.write("k");
+}
+
+/// Routers still hear the approvers, so the leader cannot do without them.
+#[test]
+fn a_leader_that_has_left_a_voter_out_and_then_loses_the_approvers_hands_over() {
+    for copies in [3, 5] {
+        let mut genesis = countersign_testbed::genesis(copies, copies, 1);
+        genesis.charter.limits.copies = copies as u8;
+        let mut cluster = Cluster::found(genesis, 0);
+        cluster.run(5_000);
+        let (mut nodes, mut far) = (cluster.with_role(Role::Node), cluster.with_role(Role::Approver));
+        nodes.sort_by_key(|&node| !cluster.copy(node, FIRST).unwrap().leads);
+        let (leader, peer) = (nodes[0], nodes[copies - 1]);
+        let is_cut = move |it: &Sent| it.touches(peer) && (copies == 5 || it.touches(leader));
+        // So the leader is the end that goes on.
+        cluster.lose(move |it| is_cut(it) || (it.from.id == peer && is_claim(it)));
+        cluster.write("k");
+        assert!(cluster.node(leader).unwrap().is_without(peer));
+        far.push(peer);
+        cluster.lose(move |it| is_cut(it) || (it.touches(leader) && far.iter().any(|&id| it.touches(id))));
+        assert_serves_within(&mut cluster, 5_000);
+        for _ in 0..30 {
+            cluster.run(1_000);
+            assert_serves_within(&mut cluster, 200);
+        }
+    }
 }
