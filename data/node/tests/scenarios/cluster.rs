@@ -1,12 +1,13 @@
 //! A cluster in one thread, with no randomness. Messages arrive at once, and disks finish at once, unless a test
 //! says otherwise.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use countersign_chain::Start;
 use countersign_dispatcher::Dispatcher;
-use countersign_memory::MemoryDisk;
+use countersign_memory::{Image, MemoryDisk};
 use countersign_node::{CopyView, Node, OpenError, Options};
 use countersign_roles::{self as roles, Program};
 use countersign_router::{Failure, Router};
@@ -94,8 +95,10 @@ pub struct Cluster {
     pub deniers: BTreeSet<ProcessId>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
-    /// Otherwise deposits come without their disks' marks, which would show an old disk before the proofs are put to the test.
+    /// Otherwise the deposits of a node that is backed up lack its disk's marks, which would show an old disk before the
+    /// proofs are put to the test.
     pub deposits_marks: bool,
+    backed_up: RefCell<BTreeSet<ProcessId>>,
     pub reported: BTreeSet<Kind>,
     pub details: BTreeSet<(Kind, String)>,
 }
@@ -152,6 +155,7 @@ impl Cluster {
             deniers: BTreeSet::new(),
             lost_receipts: None,
             deposits_marks: false,
+            backed_up: RefCell::default(),
             reported: BTreeSet::new(),
             details: BTreeSet::new(),
         };
@@ -166,6 +170,12 @@ impl Cluster {
 
     pub fn disk(&self, id: ProcessId) -> &MemoryDisk {
         &self.disks[usize::from(id.0)]
+    }
+
+    /// For a disk that is to be put back or cloned.
+    pub fn back_up(&self, node: ProcessId) -> Image {
+        self.backed_up.borrow_mut().insert(node);
+        self.disk(node).image()
     }
 
     pub fn start(&mut self, id: ProcessId) {
@@ -392,7 +402,11 @@ impl Cluster {
                 statements.statements.retain(|it| !matches!(*it, Statement::Finished { range, .. } if Some(range) == self.lost_receipts));
                 *signed = self.keys.identity(sent.from.id).sign(statements);
             }
-            Message::Health(HealthMessage::Deposit(_, mark)) if !self.deposits_marks => *mark = None,
+            Message::Health(HealthMessage::Deposit(_, mark))
+                if !self.deposits_marks && self.backed_up.borrow().contains(&sent.from.id) =>
+            {
+                *mark = None
+            }
             Message::Replica(_) => self.history.push(sent.clone()),
             _ => {}
         }

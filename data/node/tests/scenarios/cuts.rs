@@ -174,7 +174,7 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
         cluster.run(100);
     };
     give_a_piece(&mut cluster, |_, _| false);
-    let backup = cluster.disk(source).image();
+    let backup = cluster.back_up(source);
     cluster.set("k", "after");
     give_a_piece(&mut cluster, |_, _| false);
     cluster.crash(source);

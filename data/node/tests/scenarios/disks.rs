@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, bytes};
 
 /// The node comes back with its disk as it was before the key `a` was written.
 fn roll_back(cluster: &mut Cluster, node: ProcessId) {
-    let backup = cluster.disk(node).image();
+    let backup = cluster.back_up(node);
     cluster.write("a");
     cluster.run(1_000);
     cluster.lose_power(node);
@@ -158,7 +158,7 @@ fn no_mark_leaves_before_the_end_of_a_disks_test_is_durable() {
     cluster.lose(move |sent| sent.to == node && approvers.contains(&sent.from.id));
     cluster.restart(node);
     cluster.run(1_000);
-    let synced = cluster.disk(node).image();
+    let synced = cluster.back_up(node);
     cluster.slow_logs.insert(node);
     cluster.heal();
     cluster.run(3 * HEARTBEAT_MS);
@@ -179,7 +179,7 @@ fn a_crash_as_the_test_of_a_disk_ends_does_not_make_it_look_old() {
         let [_, node, _] = cluster.voters();
         cluster.restart(node);
         cluster.run(crash_after_ms - 200);
-        let synced = cluster.disk(node).image();
+        let synced = cluster.back_up(node);
         cluster.slow_logs.insert(node);
         cluster.run(200);
         cluster.crash(node);

@@ -268,7 +268,7 @@ fn also_if_the_old_disk_has_forgotten_its_leaders_election() {
     let mut cluster = Cluster::new(3, 1);
     let ([down, keeper, restored], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
     cluster.write("k");
-    let backup = cluster.disk(restored).image();
+    let backup = cluster.back_up(restored);
     cluster.lose(move |sent| approvers.iter().any(|&id| sent.touches(id)));
     cluster.crash(down);
     cluster.set("k", "stranded");
@@ -286,7 +286,7 @@ fn an_old_disk_that_is_vouched_for_twice_begins_different_terms() {
     cluster.write("k");
     cluster.voters().into_iter().for_each(|node| cluster.lose_power(node));
     let put_back = Vec::from_iter(approvers.into_iter().chain([restored]));
-    let backups = Vec::from_iter(put_back.iter().map(|&id| cluster.disk(id).image()));
+    let backups = Vec::from_iter(put_back.iter().map(|&id| cluster.back_up(id)));
     let terms = [one, other].map(|fellow| {
         for (&id, backup) in put_back.iter().zip(&backups) {
             cluster.lose_power(id);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::{RunPage, Space};
+use countersign_types::machine::TICK_MS;
 use countersign_types::report::Kind;
 use countersign_types::wire::client::{ClientMessage, Response};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage};
@@ -132,7 +133,7 @@ fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
 
 /// The follower acknowledges a write to `a`, and then comes back with a disk that lacks it and a proof that it does not.
 fn acknowledge_and_deny(cluster: &mut Cluster, follower: ProcessId, meanwhile: impl FnOnce(&mut Cluster)) {
-    let (backup, progress) = (cluster.disk(follower).image(), cluster.disk(follower).page().read().unwrap());
+    let (backup, progress) = (cluster.back_up(follower), cluster.disk(follower).page().read().unwrap());
     cluster.write("a");
     meanwhile(cluster);
     cluster.lose_power(follower);
@@ -207,7 +208,7 @@ fn fork_across_a_partition() -> (Cluster, ProcessId) {
     let is_across = move |sent: &Sent| side.contains(&sent.from.id) != side.contains(&sent.to);
     cluster.lose(move |it| if it.touches(liar) { !is_across(it) } else { is_across(it) });
     cluster.run(8_000);
-    let (backup, progress) = (cluster.disk(liar).image(), cluster.disk(liar).page().read().unwrap());
+    let (backup, progress) = (cluster.back_up(liar), cluster.disk(liar).page().read().unwrap());
     cluster.submit(1, Op::Set { key: bytes("a"), value: bytes("a") });
     cluster.await_result(1).unwrap();
     cluster.lose(move |it| is_across(it) && (!it.touches(liar) || it.touches(leader)));
@@ -322,7 +323,9 @@ fn a_write_waits_for_the_disk_of_one_follower_and_not_for_both() {
     for (slow, result) in [(1, Some(Ok(Reply::One(Value::Ok)))), (2, None)] {
         let mut cluster = after_a_write(true);
         cluster.slow_logs.insert(cluster.voters()[1]);
+        let began_ms = cluster.now_ms();
         cluster.write("k");
+        assert!(cluster.now_ms() - began_ms <= 3 * TICK_MS);
         cluster.slow_logs = cluster.voters()[1..=slow].iter().copied().collect();
         cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("again") });
         cluster.deliver_all();

@@ -65,6 +65,24 @@ fn a_liar_loses_no_write_when_its_peers_fail_in_turn() {
     }
 }
 
+/// The third copy has promised the liar the openings of later terms, and cannot tell which of the other two lies.
+#[test]
+#[should_panic(expected = "Err(Unavailable)")]
+fn known_issue_the_range_then_returns_with_its_holder_once_the_liar_is_merely_down() {
+    for (mut cluster, [liar, second, third]) in each_cast() {
+        go_on_without(&mut cluster, third);
+        deny_a_write(&mut cluster, liar, |cluster| {
+            cluster.crash(second);
+            cluster.start(third);
+        });
+        assert_is_not_gone(&mut cluster, "a");
+        cluster.crash(liar);
+        cluster.start(second);
+        cluster.run(20_000);
+        cluster.assert_holds("a");
+    }
+}
+
 #[test]
 fn nor_if_all_the_approvers_restart_in_between() {
     for (mut cluster, [liar, second, third]) in each_cast().take(2) {

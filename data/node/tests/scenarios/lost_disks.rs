@@ -3,9 +3,13 @@
 use countersign_types::command::Op;
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::Body;
 use countersign_types::{Message, ProcessId, Role};
 
+use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
+use crate::proofs::take_checkpoint;
 use crate::rebuilds::rebuild;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -18,7 +22,7 @@ enum Loss {
 fn lose_a_write(cluster: &mut Cluster, lost: &[(ProcessId, Loss)]) {
     cluster.write("k");
     cluster.run(1_500);
-    let backups = Vec::from_iter(lost.iter().map(|&(node, _)| cluster.disk(node).image()));
+    let backups = Vec::from_iter(lost.iter().map(|&(node, _)| cluster.back_up(node)));
     let mut behind = cluster.with_role(Role::Node);
     behind.retain(|node| lost.iter().all(|it| it.0 != *node));
     behind.iter().for_each(|&node| cluster.stop(node));
@@ -139,7 +143,7 @@ fn the_wait_ends_with_no_vouch_once_another_copy_has_been_vouched_for() {
 fn disks_that_fail_in_turn_need_no_vouch() {
     let mut cluster = Cluster::new(3, 1);
     let [emptied @ .., put_back] = cluster.voters();
-    let backup = cluster.disk(put_back).image();
+    let backup = cluster.back_up(put_back);
     cluster.write("k");
     for node in emptied.into_iter().chain([put_back]) {
         cluster.lose_power(node);
@@ -166,7 +170,7 @@ fn one_old_disk_does_not_make_a_sound_one_count_as_lost() {
     let (voters @ [replaced, _, old], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
     cluster.write("a");
     cluster.stop(old);
-    let backup = cluster.disk(old).image();
+    let backup = cluster.back_up(old);
     cluster.start(old);
     cluster.run(2_000);
     cluster.lose_power(replaced);
@@ -195,7 +199,7 @@ fn lose_a_split(loss: Loss) -> (Cluster, [ProcessId; 3]) {
     cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
     ["k", "z"].into_iter().for_each(|key| cluster.write(key));
     cluster.run(1_500);
-    let backups = lost.map(|node| cluster.disk(node).image());
+    let backups = lost.map(|node| cluster.back_up(node));
     cluster.stop(behind);
     let child = cluster.split("m");
     cluster.run_until("the map had it", |it| it.map().version(child).is_some());
@@ -247,5 +251,30 @@ fn the_marks_on_deposits_show_no_sound_disk_as_old() {
         cluster.run(2_000);
         cluster.assert_holds("a");
         assert!(!cluster.reported.contains(&Kind::DiskOld), "{:?}", cluster.details);
+    }
+}
+
+/// A copy that is pardoned no longer reminds its peer of the write that they lack.
+#[test]
+fn an_old_vouch_pardons_no_copy_at_the_first_amendment_after_its_start() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost @ .., third] = cluster.voters();
+    cluster.vouch_for(third);
+    lose_a_write(&mut cluster, &lost.map(|node| (node, Loss::Emptied)));
+    lost.into_iter().for_each(|node| cluster.start(node));
+    assert_waits(&mut cluster);
+    take_checkpoint(&mut cluster, lost[0]);
+    cluster.stop(lost[0]);
+    cluster.start(lost[0]);
+    cluster.run(5_000);
+    for _ in 0..2 {
+        cluster.history.clear();
+        cluster.run(3_000);
+        let said = cluster.history.iter().filter(|sent| (sent.from.id, sent.to) == (lost[0], third));
+        let reminds =
+            |body| matches!(body, Body::Raft(RaftMessage::Ask(ask)) if ask.claim.entrusted.is_some());
+        assert!(said.flat_map(bodies).any(reminds));
+        cluster.amend(|_| {});
+        cluster.run(1_000);
     }
 }

@@ -157,7 +157,7 @@ fn a_disk_from_before_a_merge_gives_way_to_the_merged_range() {
         let [leader, .., restored] = cluster.voters();
         cluster.set("z", "old");
         cluster.run(1_000);
-        let backup = cluster.disk(restored).image();
+        let backup = cluster.back_up(restored);
         cluster.write("z");
         cluster.lost_receipts = (!has_receipt).then_some(FIRST);
         cluster.order_merge();

@@ -87,7 +87,7 @@ fn a_seat_its_predecessor_and_a_recovering_voter_do_not_wait_for_each_other() {
     let mut cluster = Cluster::new(4, 1);
     let ([_, lagging, node], spare) = (cluster.voters(), cluster.spare());
     cluster.write("a");
-    let backup = cluster.disk(node).image();
+    let backup = cluster.back_up(node);
     cluster.move_off(node);
     cluster.settle();
 
@@ -114,7 +114,7 @@ fn a_seat_its_predecessor_and_a_recovering_voter_do_not_wait_for_each_other() {
 fn an_old_disk_takes_its_snapshot_from_a_leader_that_left_and_returned() {
     let mut cluster = Cluster::new(4, 1);
     let ([leader, restored, _], spare) = (cluster.voters(), cluster.spare());
-    let backup = cluster.disk(restored).image();
+    let backup = cluster.back_up(restored);
     cluster.write("a");
     cluster.move_off(leader);
     cluster.settle();

@@ -37,7 +37,7 @@ fn read(cluster: &mut Cluster, key: &str) -> Result<Reply, Failure> {
 
 /// The liar acknowledges a write to `a`, and then comes back with a disk that lacks it and a proof that it does not.
 pub fn deny_a_write(cluster: &mut Cluster, liar: ProcessId, meanwhile: impl FnOnce(&mut Cluster)) {
-    let (backup, progress) = (cluster.disk(liar).image(), cluster.disk(liar).page().read().unwrap());
+    let (backup, progress) = (cluster.back_up(liar), cluster.disk(liar).page().read().unwrap());
     cluster.write("a");
     cluster.lose_power(liar);
     meanwhile(cluster);
@@ -153,7 +153,7 @@ pub fn lose_a_disk_beside_a_liar(is_emptied: bool) -> Cluster {
     let mut cluster = Cluster::new(3, 1);
     let [liar, second, third] = cluster.voters();
     cluster.write("b");
-    let backup = cluster.disk(second).image();
+    let backup = cluster.back_up(second);
     cluster.lose(move |sent| sent.to == third && has_entries(sent));
     deny_a_write(&mut cluster, liar, |cluster| {
         assert!(!cluster.node(second).unwrap().is_without(third));

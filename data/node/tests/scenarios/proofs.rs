@@ -28,7 +28,7 @@ fn a_leader_that_dies_before_its_own_sync_catches_up_without_an_image() {
     let mut cluster = Cluster::storing_missed(3, 1, 1 << 20);
     let [leader, down, _] = cluster.voters();
     cluster.write("a");
-    let synced = cluster.disk(leader).image();
+    let synced = cluster.back_up(leader);
     cluster.slow_logs.insert(leader);
     for router in 0..2 {
         cluster.submit(router, Op::Set { key: bytes(&format!("b{router}")), value: bytes("b") });
@@ -111,7 +111,7 @@ fn a_process_whose_place_another_has_taken_makes_no_majority() {
         let (mut cluster, mut other) = (Cluster::new(3, 1), Host::default());
         let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
         if is_cloned {
-            other.disk.restore(&cluster.disk(node).image());
+            other.disk.restore(&cluster.back_up(node));
         }
         // Approvers would hand the other's marks to this process, which would then recover anew on that account.
         let is_mark = move |sent: &Sent| !do_approvers_tell && carries_mark(sent);
@@ -140,7 +140,7 @@ fn a_count_never_goes_back_while_two_hosts_take_turns_and_the_range_is_whole_onc
         let voters = cluster.voters();
         let node = voters[seed as usize % 3];
         if random.random() {
-            other.disk.restore(&cluster.disk(node).image());
+            other.disk.restore(&cluster.back_up(node));
         }
         cluster.swap_host(node, &mut other);
         cluster.start(node);
@@ -177,7 +177,7 @@ fn operators_cannot_vouch_for_a_disk_that_only_a_voter_knows_to_be_old() {
         let mut cluster = Cluster::new(3, 1);
         let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
         cluster.stop(node);
-        let (stopped, hidden) = (cluster.disk(node).image(), approvers.clone());
+        let (stopped, hidden) = (cluster.back_up(node), approvers.clone());
         cluster.lose(move |sent| is_health_with(sent, node, &hidden));
         cluster.start(node);
         cluster.settle();
@@ -202,7 +202,7 @@ fn nor_for_one_that_only_the_approvers_records_show_to_be_old() {
     let mut cluster = Cluster::new(3, 1);
     let [leader, node, behind] = cluster.voters();
     cluster.stop(node);
-    let stopped = cluster.disk(node).image();
+    let stopped = cluster.back_up(node);
     cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
     cluster.start(node);
     cluster.write("a");
@@ -225,7 +225,7 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     cluster.write("a");
     cluster.run(100);
     cluster.stop(node);
-    let stopped = cluster.disk(node).image();
+    let stopped = cluster.back_up(node);
     let unseen = [&cluster.with_role(Role::Approver)[..], &[new]].concat();
     cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
     // No router hears the approvers either, so both the node and the new voter go on without them, and each other.
@@ -277,7 +277,7 @@ fn a_store_that_is_lost_or_older_than_its_log_is_damage() {
         let ([leader, behind, leaving], node) = (cluster.voters(), cluster.spare());
         cluster.disk(node).keep_released_log();
         take_checkpoint(&mut cluster, node);
-        let before = cluster.disk(node).image();
+        let before = cluster.back_up(node);
         cluster.move_off(leaving);
         cluster.settle();
         cluster.lose(move |sent| sent.touches(behind));
@@ -306,7 +306,7 @@ fn damage_that_keeps_a_replay_from_a_split_fences_the_upper_half() {
     cluster.start(node);
     cluster.run_until("it has an empty copy", |cluster| cluster.copy(node, child).is_some());
     take_checkpoint(&mut cluster, node);
-    let saved = cluster.disk(node).image();
+    let saved = cluster.back_up(node);
     cluster.slow_checkpoints.insert(node);
     cluster.heal();
     cluster.settle();
@@ -343,7 +343,7 @@ fn merge_after_dropping_a_write(splits: usize) -> (Cluster, ProcessId, RangeId) 
     }
     cluster.write("z");
     cluster.run(1_000);
-    let backup = cluster.disk(forgetful).image();
+    let backup = cluster.back_up(forgetful);
     cluster.lose(move |sent| sent.touches(behind) || carries_mark(sent));
     cluster.set("z", "dropped");
     [dark, forgetful].into_iter().for_each(|id| cluster.lose_power(id));
@@ -418,7 +418,7 @@ fn a_process_that_only_the_approvers_tell_of_another_makes_no_majority() {
         cluster.write("a");
         cluster.run(2_000);
         // The clone has the record of shutting the third voter out, and so goes on without it.
-        other.disk.restore(&cluster.disk(node).image());
+        other.disk.restore(&cluster.back_up(node));
         cluster.swap_host(node, &mut other);
         cluster.start(node);
         cluster.write("b");

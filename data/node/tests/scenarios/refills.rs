@@ -48,7 +48,7 @@ fn known_issue_an_old_copy_that_waits_holds_up_no_range_that_has_split_from_it()
 fn refill_beside_a_waiting_parent(is_old: bool) {
     let mut cluster = Cluster::new(3, 1);
     let [.., emptied] = cluster.voters();
-    let backup = cluster.disk(emptied).image();
+    let backup = cluster.back_up(emptied);
     let child = cluster.split("m");
     cluster.write("z");
     cluster.settle();

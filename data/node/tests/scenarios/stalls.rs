@@ -104,7 +104,7 @@ fn a_removed_copy_on_an_old_disk_gives_way_to_its_nodes_new_seat_while_another_v
     let mut cluster = Cluster::new(4, 1);
     let ([holder, emptied, node], spare) = (cluster.voters(), cluster.spare());
     cluster.write("a");
-    let (backup, removed) = (cluster.disk(node).image(), cluster.copy(node, FIRST).unwrap().copy);
+    let (backup, removed) = (cluster.back_up(node), cluster.copy(node, FIRST).unwrap().copy);
     for source in [node, spare] {
         cluster.move_off(source);
         cluster.settle();

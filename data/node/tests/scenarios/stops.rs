@@ -73,7 +73,7 @@ fn a_stop_is_void_after_a_later_start_however_its_witnesses_have_restarted() {
         let mut cluster = Cluster::new(3, 1);
         let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
         cluster.stop(node);
-        let stopped = cluster.disk(node).image();
+        let stopped = cluster.back_up(node);
         approvers.iter().for_each(|&id| cluster.stop(id));
         approvers.iter().for_each(|&id| cluster.start(id));
         cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
@@ -162,7 +162,7 @@ fn a_disk_that_has_forgotten_letting_a_node_back_is_not_believed() {
     cluster.crash(back);
     cluster.write("a");
     cluster.run(1_500);
-    let backup = cluster.disk(node).image();
+    let backup = cluster.back_up(node);
     cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
     cluster.start(back);
     cluster.write("b");
@@ -227,7 +227,7 @@ fn a_stop_is_void_after_a_start_that_only_the_voters_saw_on_that_disk_or_an_empt
         let mut cluster = Cluster::new(3, 1);
         let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
         cluster.stop(node);
-        let stopped = cluster.disk(node).image();
+        let stopped = cluster.back_up(node);
         if is_emptied {
             cluster.disk(node).wipe();
         }
@@ -254,7 +254,7 @@ fn and_after_one_that_the_remaining_voter_never_saw() {
     let mut cluster = Cluster::new(3, 1);
     let [leader, node, behind] = cluster.voters();
     cluster.stop(node);
-    let stopped = cluster.disk(node).image();
+    let stopped = cluster.back_up(node);
     // Marks are kept back, so that only the record of starts can give the disk away.
     cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
     cluster.start(node);
@@ -278,7 +278,7 @@ pub fn carries_mark(sent: &Sent) -> bool {
 fn a_clean_stop_does_not_launder_an_old_disk_whose_copy_had_yet_to_recover() {
     let mut cluster = Cluster::new(3, 1);
     let [leader, node, behind] = cluster.voters();
-    let backup = cluster.disk(node).image();
+    let backup = cluster.back_up(node);
     cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
     cluster.write("a");
     [leader, node].into_iter().for_each(|id| cluster.lose_power(id));

@@ -123,7 +123,7 @@ fn a_rebuild_is_a_gap_though_its_stamps_go_back() {
 fn going_on_from_an_old_disk_on_operators_word_is_a_gap() {
     let mut fed = Fed::new(3, 1);
     let [leader, old, behind] = fed.voters();
-    let backup = fed.disk(old).image();
+    let backup = fed.back_up(old);
     fed.lose(move |sent| sent.touches(behind) || crate::stops::carries_mark(sent));
     (0..3).for_each(|_| fed.write("k"));
     assert_eq!(fed.whole().len(), 3);

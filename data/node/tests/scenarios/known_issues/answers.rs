@@ -39,7 +39,7 @@ fn known_issue_two_nodes_cannot_alter_a_range_that_they_share() {
 /// The leader and one follower acknowledge a write to `a`, and lose power at once. The disks of `old` lose the write.
 fn lose_a_write_from(cluster: &mut Cluster, old: &[ProcessId], hear_approvers: bool) {
     let [leader, follower, behind] = cluster.voters();
-    let backups: Vec<_> = old.iter().map(|&node| cluster.disk(node).image()).collect();
+    let backups: Vec<_> = old.iter().map(|&node| cluster.back_up(node)).collect();
     let away = if hear_approvers { Vec::new() } else { cluster.with_role(Role::Approver) };
     cluster.lose(move |sent| sent.touches(behind) || away.iter().any(|&id| sent.touches(id)));
     cluster.write("a");
@@ -109,7 +109,7 @@ fn known_issue_nor_are_two_that_took_it_while_no_approver_answered() {
 fn nor_are_two_whose_write_the_third_voter_has_noted() {
     let mut cluster = Cluster::new(3, 1);
     let [old @ .., behind] = cluster.voters();
-    let backups = old.map(|node| cluster.disk(node).image());
+    let backups = old.map(|node| cluster.back_up(node));
     cluster.lose(move |sent| sent.to == behind && has_entries(sent));
     cluster.write("a");
     for (node, backup) in old.into_iter().zip(&backups) {

@@ -60,7 +60,7 @@ fn nor_with_one_that_it_has_shut_out_and_that_never_met_its_clone() {
     cluster.run(2_000);
     cluster.paused.extend([behind, stale]);
     cluster.run(2_000);
-    other.disk.restore(&cluster.disk(node).image());
+    other.disk.restore(&cluster.back_up(node));
     cluster.swap_host(node, &mut other);
     cluster.start(node);
     cluster.set("a", "new");
@@ -91,7 +91,7 @@ fn vouch_for_a_clone_among(nodes: usize) {
     let ([leader, node, _], stale) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
     cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
     cluster.write("a");
-    other.disk.restore(&cluster.disk(node).image());
+    other.disk.restore(&cluster.back_up(node));
     cluster.swap_host(node, &mut other);
     cluster.paused.extend([leader, stale]);
     cluster.start_on_operators_word(node);

@@ -22,7 +22,7 @@ fn lose_writes(places: [usize; 3]) -> (Cluster, [ProcessId; 3]) {
     cluster.set("k", "before");
     let others = [&cluster.with_role(Role::Approver)[..], &[down]].concat();
     others.iter().for_each(|&id| cluster.crash(id));
-    let backup = cluster.disk(restored).image();
+    let backup = cluster.back_up(restored);
     ["lost", "lost too", "lost as well"].into_iter().for_each(|value| cluster.set("k", value));
     cluster.run(1_500);
     [keeper, restored].into_iter().for_each(|id| cluster.lose_power(id));

@@ -141,7 +141,7 @@ fn two_approvers_show_a_disk_old_although_it_restarts_between_their_answers() {
         let mut cluster = Cluster::new(3, 1);
         let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
         cluster.stop(node);
-        let stopped = cluster.disk(node).image();
+        let stopped = cluster.back_up(node);
         cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
         cluster.start(node);
         cluster.write("a");
