@@ -279,35 +279,46 @@ fn a_renewal_is_for_a_host_only_if_clients_would_match_it() {
     }
 }
 
+fn labelled(pair: &KeyPair, name: &str) -> String {
+    certificate(pair, |params| {
+        params.subject_alt_names = vec![SanType::IpAddress([127, 0, 0, 1].into())];
+        params.distinguished_name.push(DnType::CommonName, name);
+    })
+}
+
+fn ask_for(tls: &Tls, name: &'static str) {
+    let config = rustls::ClientConfig::builder_with_provider(tls.config.crypto_provider().clone());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+    let mut client = rustls::ClientConnection::new(config.into(), name.try_into().unwrap()).unwrap();
+    let (mut server, mut hello) = (rustls::ServerConnection::new(tls.config.clone()).unwrap(), Vec::new());
+    client.write_tls(&mut hello).unwrap();
+    server.read_tls(&mut &hello[..]).unwrap();
+    server.process_new_packets().unwrap();
+}
+
 #[test]
 fn a_common_name_that_a_client_has_asked_for_is_no_mere_label() {
     let pair = KeyPair::generate().unwrap();
-    let key = pair.serialize_pem();
-    let named = |name: &str| {
-        certificate(&pair, |params| {
-            params.subject_alt_names = vec![SanType::IpAddress([127, 0, 0, 1].into())];
-            params.distinguished_name.push(DnType::CommonName, name);
-        })
-    };
+    let (key, named) = (pair.serialize_pem(), |name| labelled(&pair, name));
     let old = load(named("router"), &key).unwrap();
-    let ask_for = |name: &'static str| {
-        let config = rustls::ClientConfig::builder_with_provider(old.config.crypto_provider().clone());
-        let config = config.with_safe_default_protocol_versions().unwrap();
-        let config = config.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
-        let mut client = rustls::ClientConnection::new(config.into(), name.try_into().unwrap()).unwrap();
-        let (mut server, mut hello) =
-            (rustls::ServerConnection::new(old.config.clone()).unwrap(), Vec::new());
-        client.write_tls(&mut hello).unwrap();
-        server.read_tls(&mut &hello[..]).unwrap();
-        server.process_new_packets().unwrap();
-    };
-    ask_for("other");
+    ask_for(&old, "other");
     renew(&old, named("renewed"), &key).unwrap();
-    ask_for("Router");
+    ask_for(&old, "Router");
     let kept = renew(&old, named("router"), &key).unwrap();
     for in_force in [&old, &kept] {
         assert!(renew(in_force, named("renewed"), &key).unwrap_err().contains("it is not for router"));
     }
+}
+
+/// The name is noted before any login.
+#[test]
+#[should_panic(expected = "a stranger holds up no renewal")]
+fn known_issue_a_hello_with_no_login_does_not_fix_a_label() {
+    let pair = KeyPair::generate().unwrap();
+    let old = load(labelled(&pair, "router"), pair.serialize_pem()).unwrap();
+    ask_for(&old, "router");
+    renew(&old, labelled(&pair, "renewed"), pair.serialize_pem()).expect("a stranger holds up no renewal");
 }
 
 #[test]

@@ -99,6 +99,11 @@ impl Stream {
         !self.unsent.is_empty()
     }
 
+    /// Whether it holds the start of a TLS record.
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
     /// How many bytes have reached the socket so far, read or not. It notices input that no event has announced yet.
     pub fn arrived_bytes(&mut self) -> io::Result<u64> {
         let waiting = rustix::io::ioctl_fionread(&self.socket)?;

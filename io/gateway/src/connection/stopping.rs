@@ -90,6 +90,10 @@ impl Connection {
         {
             return;
         }
+        // The session sees nothing of a TLS record until all of it is there.
+        if now_ms < self.read_ms + HUNG_CLIENT_MS && self.stream.has_unread() {
+            return;
+        }
         if !self.session.may_go_on(now_ms) || (self.is_hurried && self.session.looks_whole()) {
             self.finish();
         } else if self.last_byte == LastByte::Kept && self.session.looks_whole() {

@@ -574,9 +574,16 @@ fn a_stop_keeps_back_no_lone_writes_reply_for_long_and_runs_no_write_that_its_cl
     }
 }
 
-/// asyncio hangs up with an alert, and keeps its socket open until that is answered.
-#[test]
-fn nor_one_that_its_client_has_given_up_through_tls() {
+/// The records that carry this text, and whatever else the client has to say.
+fn encrypt(tls: &mut rustls::ClientConnection, text: &str) -> Vec<u8> {
+    let mut records = Vec::new();
+    tls.writer().write_all(text.as_bytes()).unwrap();
+    while tls.write_tls(&mut records).unwrap() > 0 {}
+    records
+}
+
+/// A connection of redis-py through TLS that is stopping, and has made a write.
+fn stopping_with_tls() -> (Pair, rustls::ClientConnection) {
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let (folder, mut roots) = (tempfile::tempdir().unwrap(), rustls::RootCertStore::empty());
     let files = crate::TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
@@ -586,38 +593,52 @@ fn nor_one_that_its_client_has_given_up_through_tls() {
     let server = files.load().unwrap().config;
     let config = rustls::ClientConfig::builder_with_provider(server.crypto_provider().clone());
     let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let config = Arc::new(config.with_no_client_auth());
-    let send = |pair: &mut Pair, tls: &mut rustls::ClientConnection, text: &str| {
-        let mut records = Vec::new();
-        tls.writer().write_all(text.as_bytes()).unwrap();
-        while tls.write_tls(&mut records).unwrap() > 0 {}
-        pair.send_bytes(&records);
-    };
+    let (config, host) = (config.with_no_client_auth().into(), "localhost".try_into().unwrap());
+    let (mut pair, mut tls) =
+        (Pair::without_login(Some(server)), rustls::ClientConnection::new(config, host).unwrap());
+    pair.send_bytes(&encrypt(&mut tls, ""));
+    pair.turn(0);
+    while tls.is_handshaking() {
+        tls.read_tls(&mut pair.client).unwrap();
+        tls.process_new_packets().unwrap();
+    }
+    pair.send_bytes(&encrypt(&mut tls, "AUTH sesame\r\nCLIENT SETINFO LIB-NAME redis-py\r\n"));
+    pair.turn(0);
+    pair.connection.stop(0);
+    pair.send_bytes(&encrypt(&mut tls, "INCR a\r\n"));
+    assert_eq!(pair.turn(0), 1);
+    (pair, tls)
+}
+
+/// asyncio hangs up with an alert, and keeps its socket open until that is answered.
+#[test]
+fn nor_one_that_its_client_has_given_up_through_tls() {
     for gives_up in [true, false] {
-        let mut pair = Pair::without_login(Some(server.clone()));
-        let mut tls = rustls::ClientConnection::new(config.clone(), "localhost".try_into().unwrap()).unwrap();
-        send(&mut pair, &mut tls, "");
-        pair.turn(0);
-        while tls.is_handshaking() {
-            tls.read_tls(&mut pair.client).unwrap();
-            tls.process_new_packets().unwrap();
-        }
-        send(&mut pair, &mut tls, "AUTH sesame\r\nCLIENT SETINFO LIB-NAME redis-py\r\n");
-        pair.turn(0);
-        pair.connection.stop(0);
-        send(&mut pair, &mut tls, "INCR a\r\n");
-        assert_eq!((pair.turn(0), pair.turn(STALLED_INPUT_MS)), (1, 0));
-        send(&mut pair, &mut tls, "INCR b\r\n");
+        let (mut pair, mut tls) = stopping_with_tls();
+        assert_eq!(pair.turn(STALLED_INPUT_MS), 0);
+        pair.send_bytes(&encrypt(&mut tls, "INCR b\r\n"));
         let mut ran = 0;
         for now_ms in (0..=8_000).step_by(100) {
             if gives_up && now_ms == 2_000 {
                 tls.send_close_notify();
-                send(&mut pair, &mut tls, "");
+                pair.send_bytes(&encrypt(&mut tls, ""));
             }
             ran += pair.turn(STALLED_INPUT_MS + now_ms);
         }
         assert_eq!(ran, usize::from(!gives_up));
     }
+}
+
+#[test]
+fn a_stop_waits_for_the_rest_of_a_tls_record_as_for_that_of_a_request() {
+    let (mut pair, mut tls) = stopping_with_tls();
+    pair.send_bytes(&encrypt(&mut tls, "INCR b\r\n")[..10]);
+    for now_ms in (0..=HUNG_CLIENT_MS).step_by(100) {
+        assert!(pair.connection.phase == Phase::Open, "at {now_ms} ms");
+        pair.turn(now_ms);
+    }
+    (1..=50).for_each(|tick| _ = pair.turn(HUNG_CLIENT_MS + 100 * tick));
+    assert!(pair.connection.phase != Phase::Open);
 }
 
 /// A connection that is stopping, and has given its socket a reply of this size, or as much as that takes.
