@@ -22,6 +22,6 @@ Then 300 of 300 passed. The simulator found that a leader which is joining waits
 
 **Cost.** While the charter names a vouch for one of a range's nodes, the deposits of a failover come one after the other. That is a sync and a round trip more.
 
-**Left.** The stop can still come during a change of members, or if the leader's word takes so long that a new term begins. A second vouch ends it, with the returning node stopped.
+**Left.** The stop can still come during a change of members, or if the leader's word takes so long that a new term begins. The independent test of failover found a third way, in `restart-as-dropped-writes-return`: one of the two restarts in the second in which the range is taking the writes back. It then cannot tell that it had not passed the opening, and keeps it. A second vouch ends it, with the returning node stopped.
 
 **Tests.** Those in `proofs/returns.rs`, with `known_issue_so_is_one_that_returns_as_the_leader_alone_has_passed_the_opening`.
