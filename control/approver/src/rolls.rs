@@ -11,9 +11,6 @@ use crate::limits::HEARD_MS;
 pub struct Rolls {
     last: Option<(Roll, ProcessId)>,
     leased_until_ms: Millis,
-    is_unfinished: bool,
-    /// The latest unfinished roll before that.
-    displaced: Option<(Roll, ProcessId)>,
     /// Each process's latest word, and when that came.
     running: BTreeMap<ProcessId, (Running, Millis)>,
 }
@@ -23,14 +20,7 @@ impl Rolls {
         let is_own = |id| self.last.is_some_and(|(roll, by)| (roll.id, by) == (id, from));
         match request {
             RollRequest::Claim(roll) if is_own(roll.id) || now_ms >= self.leased_until_ms => {
-                let other =
-                    self.last.filter(|(last, _)| self.is_unfinished && last.began_ms != roll.began_ms);
-                (self.displaced, self.is_unfinished) = (other.or(self.displaced), true);
                 (self.last, self.leased_until_ms) = (Some((roll, from)), now_ms + ROLL_LEASE_MS);
-            }
-            RollRequest::Finish { id } if is_own(id) => {
-                (self.leased_until_ms, self.is_unfinished) = (0, self.displaced.is_some());
-                self.last = self.displaced.take().or(self.last);
             }
             RollRequest::Release { id } if is_own(id) => self.leased_until_ms = 0,
             _ => {}
@@ -68,17 +58,13 @@ fn the_lease_passes_on_only_when_its_holder_releases_it_or_falls_silent() {
 }
 
 #[test]
-fn a_roll_that_has_stopped_is_the_last_again_once_a_later_one_has_finished() {
+fn a_resumed_roll_stays_the_last_so_that_what_it_skipped_can_follow() {
     let mut rolls = Rolls::default();
-    let mut run = |id, began_ms, end| {
+    let mut run = |(id, began_ms)| {
         rolls.handle(0, ProcessId(0), RollRequest::Claim(Roll { id, began_ms }));
-        rolls.handle(0, ProcessId(0), end).map(|it| (it.roll.began_ms, it.holds_lease)).unwrap()
+        rolls.handle(0, ProcessId(0), RollRequest::Release { id }).unwrap().roll.began_ms
     };
-    assert_eq!(run(1, 10, RollRequest::Release { id: 1 }), (10, false));
-    assert_eq!(run(2, 20, RollRequest::Release { id: 2 }), (20, false));
-    assert_eq!(run(3, 20, RollRequest::Finish { id: 3 }), (10, false));
-    assert_eq!(run(4, 10, RollRequest::Finish { id: 4 }), (10, false));
-    assert_eq!(run(5, 30, RollRequest::Finish { id: 5 }), (30, false));
+    assert_eq!([(1, 10), (2, 20), (3, 20)].map(&mut run), [10, 20, 20]);
 }
 
 #[test]

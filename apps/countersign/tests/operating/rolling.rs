@@ -22,7 +22,6 @@ fn a_roll_stops_at_the_first_trouble_and_resumes_where_it_stopped() {
     reader.is_refused(&only_r1, "rack r2: the command for n3 failed");
     let restarted = Vec::from_iter(pids(&reader).difference(&before).map(|line| line[..9].to_owned()));
     assert_eq!(restarted, ["hosts/n1/", "hosts/n2/"]);
-    reader.run("roll n5");
     let left = reader.run("roll --resume --rack r1 --rack r2 --json");
     assert_eq!(serde_json::from_str::<serde_json::Value>(&left).unwrap()["steps"], json!([["n3", "n4"]]));
 

@@ -25,10 +25,6 @@ pub enum RollRequest {
     Release {
         id: u64,
     },
-    /// Releases it with no step left, so that the last roll is again any unfinished one that this displaced.
-    Finish {
-        id: u64,
-    },
 }
 
 /// The last roll that an approver gave the lease to.

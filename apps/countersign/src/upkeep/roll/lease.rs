@@ -40,31 +40,21 @@ impl Lease {
         let (granted, (running, ended)) = (Arc::new(Mutex::new(Some(asked))), mpsc::channel());
         let shared = granted.clone();
         let renew = move || {
-            let end = loop {
-                match ended.recv_timeout(WATCH_EVERY) {
-                    Ok(()) => break RollRequest::Finish { id: roll.id },
-                    Err(RecvTimeoutError::Disconnected) => break release,
-                    Err(RecvTimeoutError::Timeout) => {}
-                }
+            while ended.recv_timeout(WATCH_EVERY) == Err(RecvTimeoutError::Timeout) {
                 let asked = Instant::now();
                 let said = ask(&mut panel, RollRequest::Claim(roll)).unwrap_or_default();
                 let mut granted = shared.lock().unwrap_or_else(PoisonError::into_inner);
                 if agreed(&said).is_some_and(|last| last.roll != roll) {
                     *granted = None;
-                    break release;
+                    break;
                 } else if is_granted(&said, roll) {
                     *granted = Some(asked);
                 }
-            };
+            }
             // If this is lost, the lease runs out.
-            ask(&mut panel, end).ok();
+            ask(&mut panel, release).ok();
         };
         Ok(Self { granted, renewer: Some((running, thread::spawn(renew))) })
-    }
-
-    /// For a roll that has no step left.
-    pub fn finish(self) {
-        self.renewer.iter().for_each(|(running, _)| _ = running.send(()));
     }
 
     /// Whether enough of it is left to begin a restart. Fails if another roll has taken it.

@@ -43,7 +43,7 @@ pub struct Args {
     /// Leave these processes alone, whether they run or not
     #[arg(long, value_name = "NAME", num_args = 1..)]
     skip: Vec<String>,
-    /// Go on with the last roll that stopped: leave out what has been restarted since that began
+    /// Go on with the last roll: leave out what has been restarted since that began
     #[arg(long)]
     resume: bool,
     /// Stop if a step is not safe, or not done, after this long
@@ -103,7 +103,6 @@ pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Arg
             })?;
             note(format_args!("{place}: ready after {:.1} s", started.elapsed().as_secs_f64()));
         }
-        roller.lease.finish();
         panel = roller.panel;
     }
     let names = |step: &Step| Vec::from_iter(step.processes.iter().map(|&id| charter.name(id)));
