@@ -1,15 +1,25 @@
-# Damage to a beat that some ranges had begun kept a standby closed for good
+# Damage to a beat that some ranges had begun keeps a standby closed
 
-**Found by** the developers, as what [an earlier fix](needless-damage-blocks-promotion.md) left.
+**Found by** the developers, as what [an earlier fix](needless-damage-blocks-promotion.md) left. **It is open.**
 
-**How it showed.** Every promotion failed, and named no way on. So it did with no archive at all.
+**How it shows.** Every promotion fails, and names no way on. So it does with no archive at all.
 
-**Cause.** A promotion replays from the range that is furthest behind, and no range can go back. A range that had no changes is told how far it is only every 2 s, so even beats that are whole in every range were needed.
+**Cause.** A promotion replays from the range that is furthest behind, and no range can go back. A range that had no changes is told how far it is only every 2 s, so even beats that are whole in every range are needed.
 
-**Fix.** A promotion first checks that the archive can level the ranges. If not, it names `--allow torn-at-NUMBER`. With that, the ranges that are behind pass to the start of the furthest one's beat, or to its end if that is damaged too, and all later beats that can be read are replayed. A damaged manifest that every range has whole needs no slip if the next one shows that.
+**What failed.** A slip, `--allow torn-at-NUMBER`, moved the ranges that were behind to the furthest one's stage. It was undone, since its independent test found four faults, each in 3 runs of 3:
 
-**Not chosen.** The follower begins a beat only when the last is whole, so earlier beats could be passed unasked. But a range that a rebuild has set back looks the same, and would lose writes in silence.
+| Fault | Cause |
+|---|---|
+| After a run that was refused for another slip, `promote --after` from the whole archive tore transactions in silence | The stages had moved for good, and nothing marked them |
+| It gave up all later beats, although they were sound | It never tried the end of the damaged beat |
+| A wrong S3 secret drew the advice to allow it, which gave up the whole archive | Any error counted as damage, and the slip's name did not depend on it |
+| A later addition to a key that the passed beat had changed blocked every run | No slip covered an error of the replay |
 
-**Cost.** A promotion reads the last few beats once more. With the slip, a beat that was only partly replayed stays torn: its records are gone, and the old values too.
+We had seen the first while writing it, and had judged that operators had allowed it. They had allowed it for one run.
 
-**Tests.** `a_promotion_can_pass_over_a_damaged_beat_that_only_some_ranges_have` and `a_standby_whose_archive_is_lost_can_be_promoted_with_what_it_has`.
+**Left to try.** Check the whole way to the end before any stage moves, and mark the stages that pass a beat, so that each later promotion asks again.
+Passing earlier beats unasked would be wrong: a range that a rebuild has set back looks like one that had no changes.
+
+**Cost.** The standby stays closed until operators find a sound copy of that beat.
+
+**Tests.** `known_issue_a_standby_can_be_promoted_without_a_beat_that_only_some_ranges_have` is expected to fail. `a_promotion_without_its_archive_gives_nothing_up` guards against the failed fix, as do the scripts `refused-promotion-holes-standby`, `torn-at-drops-sound-beats` and `unreadable-store-taken-for-damage`.

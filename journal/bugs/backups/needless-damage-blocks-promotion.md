@@ -10,4 +10,4 @@
 
 **Test.** `a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one`, and the script `damaged-manifest-blocks-promotion` with each `KIND`.
 
-Damage to [a beat that only some ranges have](begun-beat-blocks-promotion.md) was a bug of its own.
+Damage to [a beat that only some ranges have](begun-beat-blocks-promotion.md) still blocks it.

@@ -104,17 +104,14 @@ pub async fn start_for(
     signers: &[PublicKey],
 ) -> Result<Arc<Stored>> {
     let oldest = stages.clone().min_by_key(Followed::position).context(Astray)?;
-    let start = match archive.manifest(oldest.manifest).await {
-        Ok(Some(own)) => Some(own).filter(|it| start_of(it.hash) == oldest.hash),
-        // The next one tells enough of one that has been pruned or damaged.
-        lacking => {
-            let next = archive.manifest(oldest.manifest + 1).await?.filter(|next| {
-                (start_of(next.previous), next.after.place) == (oldest.hash, oldest.records + 1)
-                    && next.gap().is_none()
-                    && signers.contains(&next.signer)
-            });
-            if next.is_some() { next } else { lacking? }
-        }
+    let start = match archive.manifest(oldest.manifest).await? {
+        Some(own) => Some(own).filter(|it| start_of(it.hash) == oldest.hash),
+        // The next one tells enough of one that has been pruned.
+        None => archive.manifest(oldest.manifest + 1).await?.filter(|next| {
+            (start_of(next.previous), next.after.place) == (oldest.hash, oldest.records + 1)
+                && next.gap().is_none()
+                && signers.contains(&next.signer)
+        }),
     };
     let (vault, time) = (&archive.vault, exact_date(oldest.time_ms));
     let start = start
@@ -267,19 +264,12 @@ impl Standby<'_> {
         }
     }
 
-    /// Takes every range to the archive's end, and then settles at the head that they go no further. Returns where that
-    /// is, unless the archive cannot tell.
-    async fn decide(&mut self, after: Option<Moment>, allowed: &Allowed) -> Result<Option<Arc<Stored>>> {
+    /// Takes every range to the archive's end, and then settles at the head that they go no further.
+    async fn decide(&mut self, after: Option<Moment>, allowed: &Allowed) -> Result<Arc<Stored>> {
         let awaited = match after {
             Some(after) => Some(self.wait_for(after).await?),
             None => None,
         };
-        if after.is_none()
-            && let Some(furthest) = self.pass_damage(allowed).await?
-        {
-            let settled = self.settle_at(furthest, allowed).await?;
-            return self.turn((self.closure.head(), settled), Stage::Finishing).await.map(|()| None);
-        }
         let mut reached = self.take_over(PROMOTING).await?;
         let end = self.archive.number_at(End::Newest).await?;
         while Some(reached.number) < end {
@@ -312,52 +302,7 @@ impl Standby<'_> {
             );
         }
         let settled = self.settle(&reached, allowed).await?;
-        self.turn((self.closure.head(), settled), Stage::Finishing).await.map(|()| Some(reached))
-    }
-
-    /// Whether the archive can still bring every range as far as the furthest.
-    async fn check_begun(&self) -> Result<()> {
-        let mut reached = start_for(&self.archive, self.stages(), &self.args.feed_signed_by).await?;
-        if !self.has_all_of(&reached) {
-            self.check_pieces(&reached).await?;
-        }
-        while self.stages().any(|it| it.manifest > reached.number) {
-            reached = self.whole_next(&reached).await?;
-        }
-        Ok(())
-    }
-
-    /// No range can go back, so those that are behind a damaged beat pass over it if operators allow that. They may well lack
-    /// nothing, but a range that had no changes looks like one that a rebuild has set back. Returns the stage of them all, if the
-    /// archive cannot take them on from there either.
-    async fn pass_damage(&mut self, allowed: &Allowed) -> Result<Option<Followed>> {
-        let closed = self.closure.look_at(&Span::default()).await?;
-        if self.closure.following(&closed) != [Span::default()] {
-            return Ok(None);
-        }
-        self.ranges = following(&closed);
-        let Err(damage) = self.check_begun().await else { return Ok(None) };
-        if let Ok((_, end)) = self.archive.ends().await {
-            self.check_options(&end)?;
-        }
-        let furthest = self.stages().max_by_key(Followed::position).context(Astray)?;
-        let since_ms = self.stages().map(|it| it.time_ms).min().unwrap_or(0);
-        let tear = format!(
-            "{damage:#}, and some keys have begun what it lacks; any write since {} may be lost, and transactions TORN, so \
-             first try another copy of the archive",
-            exact_date(since_ms)
-        );
-        allowed.check(&[Slip::new(format!("torn-at-{}", furthest.manifest), &tear)])?;
-        note(format_args!("warning: {}", plain(&tear)));
-        let furthest = Followed { run: self.choose_run(PROMOTING)?, begun: 0, ..furthest };
-        self.claim(furthest.run).await?;
-        for to in [Followed { records: 0, ..furthest }, furthest] {
-            self.step(&Fold::default(), |_, it| (it.position() < to.position()).then_some(to)).await?;
-            if self.check_begun().await.is_ok() {
-                return Ok(None);
-            }
-        }
-        Ok(Some(furthest))
+        self.turn((self.closure.head(), settled), Stage::Finishing).await.map(|()| reached)
     }
 
     /// Notes in every range that it has exactly this much of the feed, and may be opened. Returns that stage.
@@ -368,10 +313,6 @@ impl Standby<'_> {
             "{} has lost beats that some keys have",
             self.archive.vault
         );
-        self.settle_at(stage, allowed).await
-    }
-
-    async fn settle_at(&self, stage: Followed, allowed: &Allowed) -> Result<Stage> {
         let unfinished =
             self.ranges.iter().filter(|(_, it)| it.followed().is_some_and(|it| it.is_unfinished()));
         allowed
@@ -442,7 +383,7 @@ impl Standby<'_> {
         let last = match is_decided {
             true => None,
             false => match self.decide(after, allowed).await {
-                Ok(last) => last,
+                Ok(last) => Some(last),
                 Err(error) => {
                     // Followers can then go on.
                     let run = self.run.filter(|_| !error.is::<Astray>());
@@ -461,8 +402,7 @@ impl Standby<'_> {
                 say_json(&serde_json::json!({ "promoted": true, "until": last.map(|it| it.figures()) }))
             }
             (false, Some(last)) => say(format_args!("promoted at {}", describe_end(last))),
-            (false, None) if is_decided => say("promoted, where the earlier run had decided"),
-            (false, None) => say("promoted with what its keys had, since the archive could not take them on"),
+            (false, None) => say("promoted, where the earlier run had decided"),
         }
         Ok(())
     }
@@ -500,15 +440,6 @@ impl Standby<'_> {
 
     async fn take(&mut self, closed: &[Closed], least: u64) -> Result<Arc<Stored>> {
         self.ranges = following(closed);
-        let run = self.choose_run(least)?;
-        let manifest = start_for(&self.archive, self.stages(), &self.args.feed_signed_by).await?;
-        // Damage to the newest manifest is reported when its turn comes.
-        self.check_options(&self.archive.ends().await.map_or_else(|_| manifest.clone(), |(_, end)| end))?;
-        self.claim(run).await?;
-        self.replay(manifest).await
-    }
-
-    fn choose_run(&mut self, least: u64) -> Result<u64> {
         let (highest, random) = (
             self.stages().map(|it| it.run).max().unwrap_or(0),
             u32::from_le_bytes(countersign_credentials::random()),
@@ -517,21 +448,16 @@ impl Standby<'_> {
             .run
             .get_or_insert((highest.max(least) | u64::from(u32::MAX)).saturating_add(1 + u64::from(random)));
         ensure!(highest <= run && (highest < PROMOTING || least == PROMOTING), Displaced);
-        Ok(run)
-    }
 
-    /// A slip in the options must not stop the run that is at work.
-    fn check_options(&self, end: &Stored) -> Result<()> {
-        self.archive.check_signer(end, &self.args.feed_signed_by)?;
-        self.archive.check_identities(end)
-    }
-
-    async fn claim(&mut self, run: u64) -> Result<()> {
-        self.step(&Fold::default(), |_, stage| (stage.run != run).then_some(Followed { run, ..stage })).await
-    }
-
-    fn has_all_of(&self, manifest: &Stored) -> bool {
-        self.stages().all(|it| it.position() >= (manifest.number, manifest.records()))
+        let manifest = start_for(&self.archive, self.stages(), &self.args.feed_signed_by).await?;
+        // A slip in the options must not stop the run that is at work.
+        // Damage to the newest manifest is reported when its turn comes.
+        let end = self.archive.ends().await.map_or_else(|_| manifest.clone(), |(_, end)| end);
+        self.archive.check_signer(&end, &self.args.feed_signed_by)?;
+        self.archive.check_identities(&end)?;
+        self.step(&Fold::default(), |_, stage| (stage.run != run).then_some(Followed { run, ..stage }))
+            .await?;
+        self.replay(manifest).await
     }
 
     async fn next(&self, reached: &Stored) -> Result<Option<Arc<Stored>>> {
@@ -563,7 +489,7 @@ impl Standby<'_> {
 
     /// Every range must have all that came before the manifest.
     async fn replay(&mut self, manifest: Arc<Stored>) -> Result<Arc<Stored>> {
-        if self.has_all_of(&manifest) {
+        if self.stages().all(|it| it.position() >= (manifest.number, manifest.records())) {
             return Ok(manifest);
         }
         let (mut reading, stretches) = (Reading::after_backup(), Stretch::all_of(&manifest));
