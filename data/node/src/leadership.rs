@@ -71,7 +71,7 @@ impl Leadership {
     /// The voter that should take over at once, because another holds this leader up. To be called at every tick.
     ///
     /// A voter behind a slow link leaves the leader out, and the leader must then wait for it at every entry. An ordinary
-    /// handover would wait too. A voter that has the entry is likely to reach them both.
+    /// handover would wait too. A voter that has the entry is likely to reach them both, unless it says otherwise.
     pub fn rescuer(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Option<Seat> {
         let (raft, shape, now) = (&copy.raft, copy.latest(), env.now());
         self.awaited.take_if(|(index, _)| *index <= raft.commit().index);
@@ -103,7 +103,8 @@ impl Leadership {
             return None;
         }
         self.awaited = None;
-        shape.seat_of(shape.succession().find(|&node| node != env.me && holds(node) && env.hears(node))?)
+        let able = shape.succession().filter(|&node| node != env.me && holds(node) && env.hears(node));
+        shape.seat_of(able.min_by_key(|&node| Handicap::of(node, copy, env).voters_cut_off)?)
     }
 
     /// The voter that should lead instead of this copy, if there is one that could.

@@ -260,6 +260,25 @@ fn five_copies_go_on_without_a_node_that_hears_nothing_from_three_of_them() {
     }
 }
 
+/// If the node goes on without them, each of the two is held up by it. They must not hand the range to and fro.
+#[test]
+fn five_copies_go_on_when_a_node_is_cut_from_the_two_that_come_first_as_leaders() {
+    let mut genesis = countersign_testbed::genesis(5, 5, 5);
+    genesis.charter.limits.copies = 5;
+    let mut cluster = Cluster::found(genesis, 1 << 20);
+    cluster.run(5_000);
+    let nodes = cluster.with_role(Role::Node);
+    let shapes = Vec::from_iter(cluster.map().ranges().filter_map(|range| cluster.map().shape(range)));
+    let shape = shapes.iter().find(|it| it.succession().take(2).all(|node| node != nodes[0])).unwrap();
+    let first = Vec::from_iter(shape.succession().take(2));
+    cluster.lose(move |it| it.touches(nodes[0]) && first.iter().any(|&node| it.touches(node)));
+    for _ in 0..3 {
+        cluster.submit(0, Op::Set { key: shape.span.start.clone(), value: bytes("v") });
+        cluster.await_result(0).unwrap();
+        cluster.run(2_000);
+    }
+}
+
 /// Each site has a node and an approver. The fourth approver hears both sides.
 #[test]
 fn a_range_goes_on_without_a_site_that_only_the_fourth_approver_still_hears() {
