@@ -159,6 +159,15 @@ fn can_bind(body: &Body) -> bool {
         )
 }
 
+/// Whether it only answers a new leader or a candidate, which asks again once it hears the node. A node whose disk has
+/// hung needs no sync for that, and each split brings more of them.
+fn is_idle_answer(body: &Body) -> bool {
+    matches!(
+        body,
+        Body::Raft(RaftMessage::Busy | RaftMessage::Rejected { .. } | RaftMessage::Vote { pre_vote: true })
+    )
+}
+
 /// A node that was shut out is heard again only once the range's voters have recorded that.
 #[inline]
 fn is_admitted(env: &mut Env, copy: &State, node: ProcessId) -> bool {
@@ -205,7 +214,8 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, mut not
         };
     };
     let env = &mut executor.env;
-    if (can_bind(&note.body) && !is_admitted(env, copy, node))
+    if (is_idle_answer(&note.body) && !env.expects(node))
+        || (can_bind(&note.body) && !is_admitted(env, copy, node))
         || (!is_member(copy, sender) && env.map_for(range).is_none())
     {
         return;

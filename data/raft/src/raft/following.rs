@@ -268,6 +268,8 @@ impl<C: Change> Raft<C> {
         let leader = self.following(env);
         match self.recovery.next_source(&self.state, leader, env) {
             Some(source) if !self.state.has_log() => self.state.request_image(source, out),
+            // A node whose disk has hung would ask for ever, and so never stay shut out.
+            Some(_) if !env.hears(self.state.me.node) => {}
             Some(source) if leader.is_none() => {
                 self.state.send(source, RaftMessage::Fetch { after: self.state.commit.index }, out)
             }

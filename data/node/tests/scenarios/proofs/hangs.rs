@@ -2,10 +2,12 @@
 
 use countersign_types::command::Op;
 use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Bytes, Millis, ProcessId};
+use countersign_types::{Bytes, Message, Millis, ProcessId};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
+use crate::moves::has_entries;
 
 #[test]
 fn a_leader_whose_checkpoints_hang_gives_way_once_it_has_no_room_for_writes() {
@@ -28,6 +30,14 @@ fn and_although_it_asks_for_the_entries_that_it_has_missed() {
     stays_shut_out_although_it_sends(Body::AskMissed { nonce: 0, commit: 0, last: 0, is_preview: false });
 }
 
+#[test]
+fn and_although_it_answers_the_leaders_and_candidates_of_new_ranges() {
+    let rejected = RaftMessage::Rejected { after: u64::MAX, hint: 0 };
+    for answer in [RaftMessage::Busy, rejected, RaftMessage::Vote { pre_vote: true }] {
+        stays_shut_out_although_it_sends(Body::Raft(answer));
+    }
+}
+
 fn stays_shut_out_although_it_sends(body: Body) {
     let mut cluster = Cluster::new(3, 1);
     let [node, _, hung] = cluster.voters();
@@ -46,6 +56,31 @@ fn stays_shut_out_although_it_sends(body: Body) {
     cluster.lose_power(node);
     cluster.run(2_000);
     cluster.start(node);
+    cluster.assert_holds("a");
+}
+
+/// A split can leave such a copy too, if the node applies it after the others have gone on.
+#[test]
+fn and_although_it_has_a_copy_that_has_yet_to_catch_up() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, _, hung] = cluster.voters();
+    cluster.split("m");
+    cluster.settle();
+    cluster.crash(hung);
+    cluster.write("a");
+    cluster.lose(move |sent| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        sent.to == hung && has_entries(sent) && notes.iter().any(|note| note.range == FIRST)
+    });
+    cluster.start(hung);
+    cluster.run(2_000);
+    assert!(cluster.copy(hung, FIRST).is_some_and(|it| !it.ready && !it.is_asking));
+    cluster.slow_logs.insert(hung);
+    cluster.write("z");
+    cluster.run(3_000);
+    cluster.lose_power(leader);
+    cluster.run(2_000);
+    cluster.start(leader);
     cluster.assert_holds("a");
 }
 
