@@ -5,7 +5,7 @@ Trigger: on the earlier release (COUNTERSIGN_FORMAT_6) a reader seals a stamp wh
 Expected: later writes reach the feed. It has each write from before the upgrade, or shows a gap.
 Happens: a range's stamps never go back, and no pulse is genuine for that beat.
 KILL=1: one node is killed for the upgrade, and so replays entries that the others have applied.
-CONTROL=1: the same steps, and the stamp is left as it is.
+CONTROL=1: the same steps, and the stamp is left as it is. There must then be no gap.
 """
 
 import os
@@ -49,9 +49,10 @@ with Cluster(OLD, nodes=3, racks=3, ranges=2, feeders=1, memory="256MiB") as c:
         if has_gap := isinstance(entries, Err) and entries.startswith("FEEDGONE"):
             entries = reader("XRANGE", "feed:payment", f"({entries.split()[-1]}", "+")
         if not isinstance(entries, Err) and any(b"payment" in fields for _, fields in entries):
+            may_have_gap = not os.environ.get("CONTROL")
             has_earlier = any(b"payment:before" in fields for _, fields in entries)
             verdict(
-                (has_gap or has_earlier) and not differences(c),
+                (may_have_gap if has_gap else has_earlier) and not differences(c),
                 f"the feed has the later writes; gap: {has_gap}; the earlier write: {has_earlier}; {differences(c)}",
             )
     print(c.cli("health").stdout)
