@@ -115,8 +115,10 @@ async fn restore(args: Args) -> Result<()> {
                                 or run `countersign restore --give-up`",
         ),
     })?;
-    if job.is_for_standby() && left.is_none() {
-        access.await_known_standby().context("the standby is not finished; go on with --resume")?;
+    if let Some(sequel) = job.sequel.as_ref().filter(|it| it.is_for_standby() && left.is_none()) {
+        let advice =
+            format!("the standby is not finished; go on with --resume --until beat:{}", sequel.last().beat);
+        access.await_known_standby().context(advice)?;
     }
     let Count { keys, ids, bytes } = count;
     let mut written = format!("{keys} keys and {ids} ONCE ids, {}", ByteSize(bytes));

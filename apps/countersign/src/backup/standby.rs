@@ -70,7 +70,7 @@ pub struct Args {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("another `countersign standby` has taken this cluster over, or the standby has been given up")]
+#[error("this standby has been promoted or given up, or another `countersign standby` has taken it over")]
 struct Displaced;
 
 #[derive(Debug, thiserror::Error)]

@@ -61,7 +61,7 @@ impl Vault {
             None => {
                 ensure!(
                     Path::new(place).is_dir(),
-                    "there is no folder {place}; name one that holds a backup"
+                    "there is no folder {place}; name one that holds a backup or a feed"
                 );
                 Arc::new(
                     LocalFileSystem::new_with_prefix(place)?.with_fsync(true).with_automatic_cleanup(true),
