@@ -98,10 +98,11 @@ impl Login {
         }
     }
 
-    /// Takes the first word of a request that comes without a login.
-    pub(crate) fn guess_library(&mut self, word: Option<&[u8]>) {
+    /// Takes a request that comes without a login. ioredis 6 has `hello` in small letters too, but `AUTH` in capitals.
+    pub(crate) fn guess_library<'a>(&mut self, mut words: impl Iterator<Item = &'a [u8]>) {
+        let word = words.next();
         self.library = self.library.logging_in_with(word);
-        self.is_known |= word == Some(b"hello");
+        self.is_known |= word == Some(b"hello") && words.nth(1) == Some(b"auth");
     }
 
     pub(crate) fn end_recent_lapse(&mut self) {

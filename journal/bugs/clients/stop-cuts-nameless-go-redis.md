@@ -10,6 +10,6 @@
 
 **Test.** `a_stop_never_cuts_the_pipeline_of_a_go_redis_that_gives_no_name`, which failed before the fix. It imitates the library: no registry that the tests can reach has go-redis.
 
-**Cost.** Such a client that shares its connection and never pauses is refused for up to five minutes of a stop.
+**Cost.** Such a client that shares its connection and never pauses is refused for up to five minutes of a stop. [That at first included ioredis 6](stop-refuses-nameless-ioredis.md).
 
 **Left.** go-redis 8 says `auth`, just as ioredis 5 does.

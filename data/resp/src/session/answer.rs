@@ -109,8 +109,9 @@ impl Session {
     fn answer_oldest(&mut self, service: &mut Service) {
         let oldest = self.lanes.answered;
         let mut state = std::mem::take(&mut self.lanes[oldest].state);
-        if self.must_shed(&self.lanes[oldest], service.now_ms) {
+        if self.must_shed(&self.lanes[oldest], &state, service.now_ms) {
             state = match state {
+                _ if self.lanes[oldest].writes() => State::Done(Frame::failure(&Failure::Unknown, true)),
                 State::Settled(_) => State::Settled(Err(Failure::Overloaded)),
                 _ => State::Done(Frame::Overloaded),
             };
@@ -204,7 +205,8 @@ impl Session {
         let entry = &self.lanes[self.lanes.answered];
         self.pace.unwritten_ms.get_or_insert(entry.arrived_ms);
         if entry.writes() {
-            (self.pace.wrote_ms, self.pace.has_just_written) = (Some(entry.arrived_ms), true);
+            self.pace.wrote_ms = Some(entry.arrived_ms);
+            (self.pace.has_just_written, self.pace.has_piece_written) = (true, true);
         }
         self.held.pending_bytes -= entry.bytes as usize;
         self.held.writing_bytes -= entry.writing_bytes as usize;

@@ -20,6 +20,7 @@ impl Session {
             return Closed { session: None, denials: self.lanes.denials().collect() };
         }
         self.held.pending_bytes -= self.waiting.drain(..).map(|it| it.bytes).sum::<usize>();
+        self.logging.give_up_lots();
         (self.parser, self.output) = Default::default();
         Closed { session: Some(Box::new(self)), denials: Vec::new() }
     }
@@ -44,6 +45,8 @@ impl Closed {
     /// For after the last result. Each write gets the outcome that its client would have been told.
     pub fn end(self, service: &mut Service) {
         let Some(mut session) = self.session else { return };
+        // It has had no ticks, and so cannot say that the log has stalled.
+        session.logging.forget_stall(service.now_ms);
         session.advance(service);
         while session.logging.outcomes.awaits_reply() && !session.is_answered() {
             session.give_up(service, service.now_ms);

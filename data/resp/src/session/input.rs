@@ -71,7 +71,7 @@ impl Session {
         self.note_input(service, input.len());
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
-            let is_authenticated = self.is_authenticated();
+            let (is_authenticated, mut admission) = (self.is_authenticated(), admission);
             let max_bytes =
                 if is_authenticated { service.room.request_bytes() } else { MAX_UNAUTHENTICATED_BYTES };
             // A waiting request may yet log in, or open a transaction.
@@ -85,6 +85,9 @@ impl Session {
                 Ok(Some(arguments)) => {
                     self.pace.unfinished_ms.take_if(|_| self.transaction.buffered_bytes() == 0);
                     let command = arguments.command();
+                    if self.is_late_to_write(command, arrived_ms, service.now_ms) {
+                        admission = Admission::Refuse;
+                    }
                     let is_plain = is_settled
                         && is_authenticated
                         && !self.login.would_cache
@@ -107,7 +110,7 @@ impl Session {
                     }
                     let bytes = arguments.size_bytes();
                     if !is_authenticated {
-                        self.login.guess_library(arguments.clone().next());
+                        self.login.guess_library(arguments.clone());
                     }
                     // Parsing can be costly, so a client without a login gets none.
                     let is_refused =

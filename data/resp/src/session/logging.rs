@@ -71,6 +71,15 @@ impl Logging {
         }
     }
 
+    pub(super) fn forget_stall(&mut self, now_ms: Millis) {
+        self.moved_ms = now_ms;
+    }
+
+    /// The request that they belong to stays held, and never leaves.
+    pub(super) fn give_up_lots(&mut self) {
+        self.lines = None;
+    }
+
     pub(super) fn is_stalled(&self, now_ms: Millis) -> bool {
         now_ms >= self.moved_ms + STALLED_MS
     }

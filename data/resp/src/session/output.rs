@@ -70,6 +70,7 @@ impl Output {
     }
 
     pub(super) fn push_brief_refusal(&mut self) {
+        self.has_error = true;
         self.last.extend_from_slice(frame::BRIEF);
     }
 

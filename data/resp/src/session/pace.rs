@@ -8,16 +8,18 @@
 use std::hash::BuildHasher;
 
 use countersign_types::Millis;
+use countersign_types::keys::MAX_VALUE_BYTES;
 
 use super::room::Room;
 use super::{Admission, ENTRY_BYTES, Session};
 use crate::frame::{BRIEF, OVERLOADED};
-use crate::lanes::Entry;
+use crate::job::Task;
+use crate::lanes::{Entry, State};
 use crate::limits::{
     ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, EXPLAINED_BYTES, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS,
     LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
     MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
-    SLOW_LINK_BYTES_PER_MS, STALLED_MS,
+    SLOW_LINK_BYTES_PER_MS, SMALL_RESULT_BYTES, STALLED_MS,
 };
 use crate::login::Lapse;
 use crate::request::CommandId;
@@ -71,6 +73,8 @@ pub(super) struct Pace {
     /// Whether a write has been answered since its client last paused for longer than any pipeline does. That write may be
     /// of the pipeline that is coming in, however old it is.
     pub(super) has_just_written: bool,
+    /// The same since input last found the session at rest.
+    pub(super) has_piece_written: bool,
     /// Since when its client has been timing a pipeline that is not all read, and whether the rest is refused for that.
     timer_ms: Option<Millis>,
     is_cut_short: bool,
@@ -279,7 +283,7 @@ impl Session {
             return;
         }
         if self.is_at_rest() {
-            self.pace.pipeline_bytes = 0;
+            (self.pace.pipeline_bytes, self.pace.has_piece_written) = (0, false);
             self.pace.has_just_written &= service.now_ms < self.pace.read_ms + OVERDUE_MS;
         }
         self.pace.pipeline_bytes += bytes;
@@ -329,16 +333,24 @@ impl Session {
         self.pace.write_took_ms
     }
 
-    /// Whether the result of a read must give way to an error. It has been held up, and on a slow link could no longer
-    /// reach a client that would then resend its writes.
+    /// Whether a result must give way to an error. It has been held up, and on a slow link could no longer reach a client that
+    /// would then resend its writes. That of a write does so only if it holds several values, and so is no lone `GETDEL`.
     #[inline]
-    pub(super) fn must_shed(&self, entry: &Entry, now_ms: Millis) -> bool {
+    pub(super) fn must_shed(&self, entry: &Entry, result: &State, now_ms: Millis) -> bool {
         let began_ms = self.pace.began_ms(entry);
-        if !self.resends_pipelines() || entry.writes() || !entry.has_left || now_ms < began_ms + STALLED_MS {
+        if !self.resends_pipelines() || !entry.has_left || now_ms < began_ms + STALLED_MS {
             return false;
         }
-        let joined_bytes = if entry.part.is_some() { self.parts.joined.text.len() } else { 0 };
-        let bytes = joined_bytes + reply_bytes(entry);
+        let own_bytes = match result {
+            State::Settled(Ok(reply)) => reply.len(),
+            State::Done(frame) if frame.error_text().is_none() => frame.bytes(),
+            _ => return false,
+        };
+        let is_snapshot = entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Snapshots { .. }));
+        if is_snapshot || (entry.writes() && own_bytes <= MAX_VALUE_BYTES + SMALL_RESULT_BYTES) {
+            return false;
+        }
+        let bytes = own_bytes + if entry.part.is_some() { self.parts.joined.text.len() } else { 0 };
         let writes_later = || self.waiting.iter().any(|it| it.command.is_some_and(CommandId::writes));
         if self.login.library.times_whole_pipelines() {
             return bytes > OVERLOADED.len()
@@ -354,7 +366,27 @@ impl Session {
         self.output.len() == 0
             && waited_ms >= STALLED_MS
             && waited_ms + transfer_ms(bytes) + LATE_TRANSFER_MS > CLIENT_TIMEOUT_MS
-            && (self.pace.has_just_written || self.held.writing_bytes > 0 || writes_later())
+            && (self.follows_write() || self.held.writing_bytes > 0 || writes_later())
+    }
+
+    /// A short piece of input that comes after the reply to a write has left is nearly always a new pipeline.
+    fn follows_write(&self) -> bool {
+        self.pace.has_piece_written || (self.pace.has_just_written && !self.looks_whole())
+    }
+
+    /// Whether the first write of go-redis would have its reply too late, behind those of reads that had no cause to give way.
+    #[inline]
+    pub(super) fn is_late_to_write(
+        &self,
+        command: Option<CommandId>,
+        arrived_ms: Millis,
+        now_ms: Millis,
+    ) -> bool {
+        self.login.library.times_whole_pipelines()
+            && now_ms >= arrived_ms + STALLED_MS
+            && !self.has_any_write()
+            && command.is_some_and(|it| it.writes() || it.name() == "exec")
+            && self.would_arrive_late(self.queued_bytes(), arrived_ms, self.deadline_clock(now_ms))
     }
 
     /// Whether replies of this size need all the time that a pipeline of go-redis has left.

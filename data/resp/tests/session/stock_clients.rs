@@ -321,3 +321,68 @@ fn a_pipeline_of_go_redis_is_cut_short_while_the_refusals_of_its_rest_can_still_
         assert_eq!((0..4_000).step_by(100).find(is_cut), Some(cut_ms), "{first}, and {unread_bytes} bytes");
     }
 }
+
+#[test]
+fn brief_refusals_take_little_room_while_they_wait() {
+    let mut world = of_go_redis();
+    world.admission = Admission::Refuse;
+    (0..50).for_each(|_| world.send_bytes(&b"GET b\r\n".repeat(10_000)));
+    assert!(world.session.buffered_bytes() < 2 << 20);
+    assert_eq!(world.take_lines().lines().count(), 500_000);
+}
+
+#[test]
+fn a_snapshot_that_has_been_made_never_gives_way() {
+    let mut world = of_go_redis();
+    world.send("INCR a; SNAPSHOT CREATE");
+    let write = world.take_only_command();
+    world.service.now_ms = 2_000;
+    world.session.note_socket(0, 4_000_000);
+    world.complete(write);
+    world.run_commands();
+    assert!(world.take_output().starts_with(":1 $32 "));
+}
+
+#[test]
+fn nor_does_a_lone_read_of_redis_py_that_follows_the_reply_to_a_write() {
+    let mut world = World::new();
+    world.call(&format!("CLIENT SETINFO LIB-NAME redis-py; SET large {}", "v".repeat(1 << 20)));
+    world.send("MGET large large large");
+    world.service.now_ms = 2_800;
+    world.run_commands();
+    assert!(world.take_output().starts_with("*3"));
+}
+
+#[test]
+fn a_write_whose_late_reply_of_many_values_could_not_arrive_in_time_is_unknown() {
+    let large = "v".repeat(1 << 20);
+    for name in ["redis-py", "go-redis"] {
+        for (command, is_unknown) in [
+            ("INCR a; MGET large large large".into(), true),
+            ("GETDEL large".into(), false),
+            (format!("MSET a {large} b {large} c {large}"), false),
+        ] {
+            let mut world = World::new();
+            world.call_elsewhere(&format!("SET large {large}"));
+            world.call(&format!("CLIENT SETINFO LIB-NAME {name}; CLIENT SETINFO LIB-VER 9.24.1"));
+            world.send(&format!("MULTI; {command}; EXEC"));
+            world.take_output();
+            world.service.now_ms = 3_500;
+            world.run_commands();
+            assert_eq!(world.take_output().starts_with("-UNKNOWN"), is_unknown, "{name}: {command:.20}");
+        }
+    }
+}
+
+#[test]
+fn a_first_write_is_refused_if_its_reply_would_reach_go_redis_late_behind_those_of_reads() {
+    for write in ["SET a 1", "INCR a", "MULTI; INCR a; EXEC"] {
+        for (unsent_bytes, is_refused) in [(4_000_000, true), (100_000, false)] {
+            let mut world = of_go_redis();
+            world.service.now_ms = 2_500;
+            world.session.note_socket(0, unsent_bytes);
+            assert_eq!(world.call(write).contains("-TRYAGAINLATER"), is_refused, "{write}");
+            assert_eq!(world.call_elsewhere("GET a") == "$-1", is_refused);
+        }
+    }
+}

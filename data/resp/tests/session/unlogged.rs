@@ -1,11 +1,11 @@
 //! Writes that the access log does not take.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
-use countersign_resp::ANSWER_WITHIN_MS;
-use countersign_resp::access::{AccessLog, Position, Record, Sink};
+use countersign_resp::access::{AccessLog, Event, Position, Record, Sink};
+use countersign_resp::{ANSWER_WITHIN_MS, Session};
 
 use crate::world::World;
 
@@ -58,10 +58,14 @@ fn no_write_overtakes_one_that_could_not_be_logged() {
 struct Slow {
     given: AtomicU64,
     written: AtomicU64,
+    outcome: Mutex<&'static str>,
 }
 
 impl Sink for Slow {
-    fn write(&self, _: Record) {
+    fn write(&self, record: Record) {
+        if let Event::Outcome(outcome) = record.event {
+            *self.outcome.lock().unwrap() = outcome;
+        }
         self.given.fetch_add(1, Relaxed);
     }
 
@@ -312,4 +316,20 @@ fn known_issue_a_write_outlasts_a_log_that_others_keep_four_seconds_behind() {
         world.run_commands();
     }
     assert_eq!(world.take_output(), ":1", "the write is slowed and not refused");
+}
+
+#[test]
+fn a_closed_connection_blames_no_log_and_gives_up_its_turn() {
+    let ((mut closing, log), mut other) = (slowly_logged(), World::new());
+    other.service.access = closing.service.access.clone();
+    log.given.store(1_000, Relaxed);
+    [&mut closing, &mut other].into_iter().for_each(|world| world.send(&delete("{a}", 600)));
+    let closed = std::mem::replace(&mut closing.session, Session::new(&mut closing.service)).close();
+    log.written.store(1, Relaxed);
+    let has_turn = other.session.log_more(&mut other.service);
+
+    closing.service.now_ms = 60_000;
+    closed.end(&mut closing.service);
+    let outcome = *log.outcome.lock().unwrap();
+    assert_eq!((has_turn, outcome), (true, "TRYAGAINLATER"));
 }

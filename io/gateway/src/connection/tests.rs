@@ -786,3 +786,17 @@ fn but_it_waits_for_none_for_good() {
     pair.turn(HUNG_CLIENT_MS);
     assert_eq!((pair.replies(), pair.client.read(&mut [0]).unwrap()), (1, 0));
 }
+
+/// It writes `hello` in small letters too, but not the rest.
+#[test]
+fn a_stop_ends_the_connection_of_an_ioredis_6_that_gives_no_name() {
+    let mut pair = Pair::new();
+    pair.send("RESET\r\nhello 3 AUTH default sesame\r\n");
+    pair.turn(0);
+    pair.connection.stop(0);
+    for now_ms in (0..=12_000).step_by(100) {
+        pair.send("GET a\r\n");
+        pair.turn(now_ms);
+    }
+    assert!(!pair.connection.takes_input());
+}
