@@ -2,7 +2,7 @@
 
 use countersign_router::DEADLINE_MS;
 use countersign_types::wire::client::Outcome;
-use countersign_types::{Failure, Machine, Outbox};
+use countersign_types::{Failure, Machine, Outbox, Role};
 
 use crate::rig::{OK, Rig, done, set};
 
@@ -73,6 +73,22 @@ fn idle_and_busy_links_cost_no_pings() {
     }
     rig.wait(10_000);
     assert_eq!(rig.pings, []);
+}
+
+#[test]
+fn an_idle_router_finds_out_by_itself_that_it_reaches_no_node() {
+    let mut rig = Rig::new();
+    let is_ready = |rig: &mut Rig| {
+        (0..10).fold(false, |was_ready, _| {
+            rig.wait(500);
+            rig.router.scout(rig.now, was_ready)
+        })
+    };
+    assert!(is_ready(&mut rig));
+    rig.silent = rig.router.chain().charter().with_role(Role::Node).collect();
+    assert!(!is_ready(&mut rig));
+    rig.silent.clear();
+    assert!(is_ready(&mut rig));
 }
 
 #[test]

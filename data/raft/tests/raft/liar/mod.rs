@@ -127,7 +127,9 @@ fn three_voters_back_no_other_history_after_one_has_lost_its_disk_beside_a_liar(
 
 #[test]
 fn a_late_word_that_an_entry_is_overruled_releases_nothing_that_was_passed_since() {
-    assert_eq!(outcome(Cast::Three, 38_541, &range::plan(38_541), false).map(drop), Ok(()));
+    for seed in [38_541, 135_403] {
+        assert_eq!(outcome(Cast::Three, seed, &range::plan(seed), false).map(drop), Ok(()));
+    }
 }
 
 #[test]
