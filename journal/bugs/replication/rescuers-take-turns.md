@@ -21,6 +21,6 @@ These failed on the same build, and nothing was changed for them. None lost a wr
 | Mode | Seed | Message | What the trace shows |
 |---|---|---|---|
 | `sectors` | 1090001 | A request failed beside one unreachable node | The end of the cut that went on was three entries behind. This seed keeps 1 KiB of log and stores no missed entries, so it needed an image, and the cut kept it from one. That is [a known issue](../../../docs/operate/outages.md#a-cut-link), with the test `known_issue_a_voter_gets_its_image_though_its_link_to_another_is_cut` |
-| `resp` | 1100085 | The same | Five copies, with the same settings. Both voters at one end of the cut needed images, and one of them two. They were ready 2.9 s after the election, and a read ran out of time. The range then had all its copies ready |
+| `resp` | 1100085 | The same | Five copies, with the same settings. Both voters at one end of the cut needed images, and one of them two. They were ready 2.9 s after the election, and a read ran out of time. That is taken for the same known issue, and has no test in this form |
 | `resp` | 1100042 | A range's leadership flaps | There was one handover, away from a voter that was cut off. The successor had been taking images at 20 kB a second, and led 0.4 s after the last. The check allows it 3 s, and it took 7 |
-| `sites` | 1060072 | Ranges do not spread over the sites | Three merges were ordered and given up. Before each, a range moved to its neighbour's nodes, and afterwards back, at up to 60 s for each move in pieces of 128 bytes. So some order was always open, and the check waits for none. Why the merges were given up is not traced. The ranges may have grown meanwhile |
+| `sites` | 1060072 | Ranges do not spread over the sites | Three merges were ordered and given up. Before each, a range moved to its neighbour's nodes, and afterwards back, at up to 60 s for each move in pieces of 128 bytes. So some order was always open, and the check waits for none. In the first, no one was asked to consent to the freeze, and both leaders gave up after 4.6 s. Why is not traced, but open snapshots can do that. The wasted moves are a known issue, with the test `known_issue_a_range_that_has_moved_for_a_merge_stays_for_a_second_try` |

@@ -1,5 +1,7 @@
 //! Merges that a voter, a router or the map misses a part of.
 
+use std::collections::BTreeSet;
+
 use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
@@ -128,6 +130,22 @@ fn a_frozen_range_serves_again_soon_if_a_voter_does_not_consent() {
     cluster.settle();
     cluster.assert_holds("z");
     assert_eq!(cluster.map().range_count(), 2);
+}
+
+#[test]
+#[should_panic(expected = "the range is copied back")]
+fn known_issue_a_range_that_has_moved_for_a_merge_stays_for_a_second_try() {
+    let mut cluster = Cluster::new(9, 2);
+    let nodes = |it: &Cluster| BTreeSet::from_iter(it.map().voters(UPPER).iter().map(|seat| seat.node));
+    let home = nodes(&cluster);
+    cluster.lose(is_consent_to_absorb);
+    cluster.order_merge();
+    let beside = nodes(&cluster);
+    assert_ne!(beside, home);
+    cluster.run_until("the merge was given up", |it| it.map().order(FIRST).is_none());
+    cluster.heal();
+    cluster.run_until("it merged or moved", |it| it.map().is_merged(UPPER) || nodes(it) != beside);
+    assert!(cluster.map().is_merged(UPPER), "the range is copied back");
 }
 
 #[test]
