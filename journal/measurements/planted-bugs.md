@@ -213,7 +213,8 @@ That search also found seven seeds that break the one history with no planted bu
 
 ## What is left
 
-- The tests' trials after the first 131, which include most scenarios, have not run since deposits.
+- **`feed-first-two-answers` escapes its scenario.** The paused follower now says that it cannot tell how far the cut must reach, which holds the beat open by itself. Keeping its deposits from it did not change that. A restarted feeder also listens for a rival first, so the scenario's 200 ms end before the closing begins. It was the one miss in 147 more trials at `60ded66c`.
+- The other trials of tests, which include about half of the scenarios' and all of the unit tests', have not run since deposits.
 - **The simulator is not known to catch `one-source-unsigned`,** and is no longer named for it. Seeds 0 to 1,999 and 4,000 to 4,999 of `disks` miss it at `767055c1`, and the rest were not run. The simulator has no check that operators signed, so the source would have to be altered too. A scenario catches the bug.
 - `sweep-lost-to-dispute` names a scenario in place of the simulator, which needed 2,246 seeds.
 - With no bug, seeds 1233 and 4724 of `disks` fail: [a copy takes a second image](../bugs/command-log/image-after-a-replaced-approver.md).
