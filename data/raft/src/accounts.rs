@@ -37,6 +37,8 @@ pub(crate) struct Debt {
     pub passed: Link,
     /// No less than that.
     pub link: Link,
+    /// What it has passed and synced. A crash would leave it bound by none of the rest.
+    synced: Link,
     /// The term in which it said so.
     said_in: Term,
 }
@@ -113,6 +115,8 @@ pub(crate) struct Account {
     pub promised: Index,
     /// How far this copy may have passed or promised before it restarted.
     pub doubt: Index,
+    /// How far an earlier start had deposited the log for it.
+    pub deposited_before: Index,
     /// What it said that it had noted, when the two met. It keeps that only in memory, and the doubt raises no debt, so
     /// this copy hands it back for as long as the doubt lasts.
     pub entrusted: Option<Box<Link>>,
@@ -204,6 +208,7 @@ impl Account {
             early: None,
             promised: 0,
             doubt,
+            deposited_before: 0,
             entrusted: None,
             recalled: None,
             noted_before: 0,
@@ -278,9 +283,9 @@ impl Account {
             |link: &Link| link.at.term < passed.term || (link.at.index <= passed.index && log.includes(link));
         self.recalled.take_if(|link| is_paid(link));
         self.pledged.take_if(|link| is_paid(link));
-        let Some(Debt { passed: theirs, link, .. }) = self.debt.as_deref().cloned() else { return };
-        if log.holds_link(&theirs) {
-            self.raise_credit(theirs.at.index);
+        let Some(Debt { synced, link, .. }) = self.debt.as_deref().cloned() else { return };
+        if log.holds_link(&synced) {
+            self.raise_credit(synced.at.index);
         }
         if is_paid(&link) {
             self.debt = None;
@@ -309,18 +314,22 @@ impl Account {
         };
         let is_refused = claim.asked.is_some_and(|asked| asked != link);
         let link = claim.entrusted.filter(|entrusted| entrusted.at > link.at).unwrap_or(link);
-        let new = Debt { passed: claim.passed, link, said_in: term };
+        let synced = if claim.is_synced { claim.passed } else { Link::default() };
+        let new = Debt { passed: claim.passed, link, synced, said_in: term };
         let Some(old) = self.debt.as_deref_mut() else {
             self.debt = Some(Box::new(new));
             self.question.iter_mut().for_each(|question| question.is_latest = false);
             return link;
         };
+        // A crash may have taken the entry that it had asked for, and a liar given it another in the same term.
+        let is_fork = |old: &Link| link.at.term == old.at.term && log.includes(old) && !log.includes(&link);
+        old.synced = if synced.at > old.synced.at { synced } else { old.synced };
         // A copy that has restarted says all that it may have relied on only once the two have met.
         if !claim.has_forgotten && (term > old.said_in || (is_current && !is_refused)) {
             *old = new;
-        } else if link.at > old.link.at {
+        } else if link.at > old.link.at || is_fork(&old.link) {
             let passed = if claim.passed.at > old.passed.at { claim.passed } else { old.passed };
-            *old = Debt { passed, link, said_in: term.max(old.said_in) };
+            *old = Debt { passed, link, synced: old.synced, said_in: term.max(old.said_in) };
         } else {
             old.passed = if claim.passed.at > old.passed.at { claim.passed } else { old.passed };
             return old.link;
@@ -362,6 +371,18 @@ impl Account {
         let is_own = log.contradicts(&noted) || (noted.at > log.last() && noted.at.term == log.last().term);
         let link = if is_own { log.link_at(self.doubt) } else { Some(noted) };
         self.entrusted = link.filter(|_| self.doubt > 0).map(Box::new);
+    }
+
+    /// How far this copy may have passed on a deposit before it restarted, in a term after `term`. The other need not have
+    /// known of that when it spoke.
+    fn deposited_after(&self, term: Term, log: &Log) -> Index {
+        Some(self.deposited_before.min(self.doubt)).filter(|&it| log.term_at(it) > Some(term)).unwrap_or(0)
+    }
+
+    /// It has passed another history, so this copy has passed nothing on its word. But that history may be what this copy
+    /// sent as a leader, and dropped unanswered before it went on alone.
+    pub fn end_doubt(&mut self, passed: Link, log: &Log) {
+        self.doubt = self.deposited_after(passed.at.term, log);
     }
 
     /// It has passed the entries that lead to this link.
@@ -413,6 +434,12 @@ impl Account {
         self.debt.iter().flat_map(|debt| [debt.link, debt.passed]).chain(self.forgotten().copied())
     }
 
+    /// The entry that it has gone on without, or 0. It may have said so before it learned of a deposit for that entry.
+    fn overrules(&self, log: &Log) -> Index {
+        let passed = self.debt.as_ref().map_or(0, |debt| debt.passed.at.term);
+        if self.deposited_after(passed, log) >= self.overruled { 0 } else { self.overruled }
+    }
+
     /// The entries through this one may not be dropped on its account. No promise holds beyond `standing`, nor for an
     /// entry that the other itself has gone on without.
     fn lock(&self, standing: Index, log: &Log) -> Index {
@@ -420,7 +447,7 @@ impl Account {
         let standing = if self.is_forgiven && self.is_excused {
             0
         } else {
-            standing.min(self.overruled.wrapping_sub(1))
+            standing.min(self.overrules(log).wrapping_sub(1))
         };
         let debt =
             self.claimed().filter(|link| log.holds_link(link)).fold(0, |most, it| most.max(it.at.index));
@@ -499,7 +526,7 @@ impl Accounts {
         // The one that they have revoked need not have been a voter.
         let is_pardoned =
             Some(log.last().term) <= self.pardoned_in && self.voters().all(|it| !it.is_forgiven);
-        let overruled = self.voters().map(|it| if it.is_forgiven { 1 } else { it.overruled });
+        let overruled = self.voters().map(|it| if it.is_forgiven { 1 } else { it.overrules(log) });
         let overruled = overruled.chain([Index::from(is_pardoned)]).filter(|&it| it > 0);
         let overruled = second_highest(overruled.map(|it| Index::MAX - (it - 1)));
         let standing = Index::MAX - overruled;
@@ -546,7 +573,7 @@ impl Accounts {
         let deposited = account.apart.as_ref().map_or(self.prepared, |it| it.depositing.max(self.prepared));
         let deposited = log.link_at(deposited).filter(|it| it.at > self.passed.at);
         // The other may have lost its promise of what binds a third. It would go on leading that one where it cannot follow.
-        let elsewhere = self.voters().filter(|_| is_vouched).flat_map(|it| {
+        let elsewhere = self.voters().filter(|_| is_vouched && self.pardoned_in.is_none()).flat_map(|it| {
             [it.earlier_claim(), it.entrusted.as_deref().copied().filter(|link| link.at.index <= it.doubt)]
         });
         let elsewhere = elsewhere.flatten().filter(|link| link.at > self.passed.at && log.holds_link(link));
@@ -557,6 +584,7 @@ impl Accounts {
             .max_by_key(|link| link.at);
         Claim {
             passed: self.passed,
+            is_synced: self.passed.at.index <= self.synced.max(log.base().index),
             asked,
             doubt: doubt.max(account.pledged.as_ref().map(|link| link.at)),
             entrusted: recalled.filter(|link| !log.includes(link)).or(relied_on),
@@ -586,6 +614,7 @@ impl Accounts {
                 &mut it.synced,
                 &mut it.promised,
                 &mut it.doubt,
+                &mut it.deposited_before,
                 &mut it.untold,
                 &mut it.shown,
             ]

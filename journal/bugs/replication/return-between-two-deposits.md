@@ -14,7 +14,7 @@ A scenario that holds up random messages around the return stopped 12 of 60 rang
 
 | Fault | Cure |
 |---|---|
-| The returning copy claimed its last write only of the peer for which it had deposited it. The vouched copy went on leading where that peer could not follow | It claims it of a vouched copy too |
+| The returning copy claimed its last write only of the peer for which it had deposited it. The vouched copy went on leading where that peer could not follow | It claims it of a vouched copy too, until operators pardon it. Without that limit, 44 of 1,000 runs of five voters stayed stopped after a liar's revocation, and with it 1 |
 | It set its writes aside for an opening that came to nothing, and later reported them as dropped. So did a copy that dropped more of its log than it had to | A locked entry is not set aside for an uncommitted one, and a copy drops only what cannot lead to its debt |
 | Both had passed the opening, but only one a later entry. The other needed a note, which the returning copy refused until it had an image, which needed both | A copy gives notes once two others have passed a later term |
 

@@ -68,4 +68,6 @@ Failures together used to lose writes, and now mostly end here. Two restarted co
 | A move, one failure at a time | 18 of 5,000 | 4 |
 | A move, any failures | 24 of 3,000 | 7 |
 
+**A lead.** A restarted copy's doubt is lowered by positions alone, so it lasts if its peer has promised another entry in the same place. The peer's answer now carries that entry's hash. Using it was not tried.
+
 **Not built.** A copy could know what it had passed, if it recorded that when it first lacked a debt, and passed nothing more until that record's removal was synced. That would end most of these with no operator.

@@ -17,6 +17,8 @@ pub struct Promise {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
     pub passed: Link,
+    /// Its disk has that, so it stands for a promise.
+    pub is_synced: bool,
     /// It will pass as far as this once the other voters have noted it.
     pub asked: Option<Link>,
     /// It has restarted, and may have passed as far as this before.

@@ -95,9 +95,17 @@ fn only_one_end_of_a_cut_goes_on_unless_each_has_two_approvers_away() {
         let [_, ends @ ..] = cluster.voters();
         for missed in [[&[1, 3][..], &[0, 2], away], [&[1], &[0], away]] {
             cut_with_approvers(&mut cluster, ends, missed);
+            let mut is_waiting = false;
             for _ in 0..5_000 / TICK_MS {
+                if !is_waiting {
+                    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("k") });
+                }
                 cluster.run(TICK_MS);
+                is_waiting = cluster.poll_result(1).is_none();
                 assert!(!do_both_go_on(&cluster, ends), "both go on alone");
+            }
+            if is_waiting {
+                _ = cluster.await_result(1);
             }
         }
         assert_serves_within(&mut cluster, 200);

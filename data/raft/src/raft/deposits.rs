@@ -19,12 +19,17 @@ impl<C: Change> Raft<C> {
             if debt.is_none() && claim.is_none() && !is_awaited && account.apart.is_none() {
                 continue;
             }
+            // Any later claim may be of this start's making.
+            let is_first = account.apart.is_none();
             let apart = account.apart.get_or_insert_default();
             // If it has dropped that entry since, it may still have passed those before it.
             let held = |link: Link| {
                 if log.includes(&link) { Some(link) } else { log.link_at(log.last_within(link.at)) }
             };
             (apart.is_awaited, apart.claim) = (is_awaited, claim.and_then(held));
+            if is_first {
+                account.deposited_before = apart.claim.map_or(0, |it| it.at.index);
+            }
             let new = debt.filter(|it| apart.taken.is_none_or(|taken| taken.rank() < it.rank()));
             apart.taken = new.or(apart.taken);
             if !is_awaited {
@@ -120,9 +125,14 @@ impl<C: Change> Raft<C> {
         let account = self.state.accounts.others.iter().find(is_its)?;
         let is_released = match bond {
             Bond::Claim => {
-                let is_told = account.is_met && account.untold == 0;
-                let is_void = account.apart.as_ref().is_none_or(|it| it.depositing == 0);
-                return Some(is_told && (is_void || self.state.accounts.passed.at >= kept.link.at));
+                let accounts = &self.state.accounts;
+                let (is_told, passed) = (account.is_met && account.untold == 0, accounts.passed.at);
+                let is_doubted = account.deposited_before.min(account.doubt) > passed.index;
+                let is_void = !is_doubted && account.apart.as_ref().is_none_or(|it| it.depositing == 0);
+                // Until the other holds those entries, it may claim another history, which would end a later start's doubt.
+                let sent = if accounts.leader == Some(account.seat) { accounts.matched } else { 0 };
+                let is_held = account.synced.max(sent) >= kept.link.at.index;
+                return Some(is_told && if passed >= kept.link.at { is_held } else { is_void });
             }
             Bond::Debt => {
                 account.apart.as_ref().is_some_and(|it| it.taken.is_some_and(|it| it.rank() >= kept.rank()))

@@ -360,7 +360,7 @@ impl<C: Change> Raft<C> {
             // The same as for a claim that its log contradicts. Only a hash can show that of a longer log.
             let own = log.link_at(answer.witness.at.index).filter(|own| own.at.index > 0);
             if own.is_some_and(|own| own != answer.witness) {
-                account.doubt = 0;
+                account.end_doubt(answer.claim.passed, log);
             }
             if !std::mem::replace(&mut account.is_met, true) {
                 account.entrust(answer.noted, log);
@@ -430,9 +430,8 @@ impl<C: Change> Raft<C> {
         {
             account.promised = account.promised.min(claim.doubt.map_or(0, |doubt| log.last_within(doubt)));
         }
-        // Whatever this copy passed before it restarted, the other has passed too, or the two have parted anyway.
         if log.contradicts(&claim.passed) {
-            account.doubt = 0;
+            account.end_doubt(claim.passed, log);
         }
         if account.is_voter && claim.asked.is_some_and(|asked| log.contradicts(&asked)) {
             self.note_odds(from, env);

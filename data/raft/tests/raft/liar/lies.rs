@@ -41,11 +41,12 @@ impl Range {
     fn some_claim(&mut self, at: usize) -> Claim {
         if !self.is_bold() {
             let passed = self.tree.at(self.raft(at).log().last_link(), self.raft(at).commit().index);
-            return Claim { passed, ..Claim::default() };
+            return Claim { passed, is_synced: true, ..Claim::default() };
         }
         let [passed, asked, doubt] = [(); 3].map(|()| self.some_link(at));
         Claim {
             passed,
+            is_synced: true,
             asked: self.random.random::<bool>().then_some(asked),
             entrusted: self.random.random_ratio(1, 4).then_some(doubt),
             doubt: self.random.random_ratio(1, 4).then_some(doubt.at),

@@ -92,7 +92,7 @@ fn a_range_that_operators_have_vouched_for_keeps_one_history_beside_a_liar() {
     assert!(stuck.len() <= 1, "{}", stuck.join("\n"));
     let first = VOUCHED_SEEDS + TOGETHER_SEEDS;
     for (cast, count) in [(Cast::Three, 5_000), (Cast::Five, 1_000), (Cast::Move, 2_000)] {
-        run(cast, first..first + count);
+        assert!(run(cast, first..first + count).len() as u64 <= count / 100);
     }
 }
 
@@ -129,6 +129,17 @@ fn three_voters_back_no_other_history_after_one_has_lost_its_disk_beside_a_liar(
 fn a_late_word_that_an_entry_is_overruled_releases_nothing_that_was_passed_since() {
     for seed in [38_541, 135_403] {
         assert_eq!(outcome(Cast::Three, seed, &range::plan(seed), false).map(drop), Ok(()));
+    }
+}
+
+/// Each range may stay stopped, since a restarted copy cannot tell which of two histories was answered.
+#[test]
+fn a_copy_that_restarts_gives_up_nothing_that_it_or_its_peer_has_passed() {
+    let other_history = [103_038, 8_589_994_928, 8_590_014_905, 8_590_031_519];
+    let [early_word, unsynced_credit, same_position] = [8_589_958_347, 8_589_993_527, 8_590_009_212];
+    for seed in other_history.into_iter().chain([early_word, unsynced_credit, same_position]) {
+        let outcome = outcome(Cast::Three, seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "seed {seed}: {outcome:?}");
     }
 }
 
