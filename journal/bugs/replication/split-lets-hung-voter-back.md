@@ -11,7 +11,9 @@
 
 **Fix.** A copy that recovers asks for no entries while its node is unhealthy. Those three answers are dropped if their sender is silent or unhealthy, and not expected back. To drop a note is always safe, and the asker repeats its question once it hears the node.
 
-**Tests.** `and_although_it_has_a_copy_that_has_yet_to_catch_up` and `and_although_it_answers_the_leaders_and_candidates_of_new_ranges`, among the node's scenarios. The script `split-lets-hung-voter-back` showed the bug in 3 of 5 runs before the fix. With it, 16 of 16 runs held, of two tries each.
+**Tests.** `and_although_it_has_a_copy_that_has_yet_to_catch_up` and `and_although_it_answers_the_leaders_and_candidates_of_new_ranges`, among the node's scenarios. The script `split-lets-hung-voter-back` showed the bug in 3 of 5 runs before the fix. With it, 21 of 22 runs held, of two or six tries each. So did 108 single tries on a build that logged those notes.
+
+**What is left.** The one failure was not traced, since it did not come again. A voter that has lately paused is expected back for 2 s, and its answers let it in for that long, which may be the cause. `known_issue_and_although_it_gives_such_answers_after_a_recent_pause` shows that case. To drop those answers too could cost a range the pre-votes of a pausing voter that it needs.
 
 **Cost.** An unhealthy node's copies catch up only once it is healthy.
 

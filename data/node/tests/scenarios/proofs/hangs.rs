@@ -38,8 +38,26 @@ fn and_although_it_answers_the_leaders_and_candidates_of_new_ranges() {
     }
 }
 
-fn stays_shut_out_although_it_sends(body: Body) {
+#[test]
+#[should_panic(expected = "Unproved")]
+fn known_issue_and_although_it_gives_such_answers_after_a_recent_pause() {
     let mut cluster = Cluster::new(3, 1);
+    let [.., hung] = cluster.voters();
+    cluster.run(5_000);
+    cluster.paused.insert(hung);
+    cluster.write("a");
+    cluster.run(800);
+    cluster.paused.clear();
+    cluster.run(1_000);
+    stays_shut_out_in(cluster, Body::Raft(RaftMessage::Busy), 9);
+}
+
+fn stays_shut_out_although_it_sends(body: Body) {
+    stays_shut_out_in(Cluster::new(3, 1), body, 12);
+}
+
+/// The hung voter sends the note every 200 ms, `times` over, and then another voter reboots.
+fn stays_shut_out_in(mut cluster: Cluster, body: Body, times: usize) {
     let [node, _, hung] = cluster.voters();
     cluster.slow_logs.insert(hung);
     cluster.write("a");
@@ -49,7 +67,7 @@ fn stays_shut_out_although_it_sends(body: Body) {
     let message =
         ReplicaMessage::Notes { head: Default::default(), starts, notes, beat: Default::default() }.into();
     let answer = [Sent { from: hung.into(), to: node, message }];
-    for _ in 0..12 {
+    for _ in 0..times {
         cluster.run(200);
         cluster.deliver_again(&answer);
     }
