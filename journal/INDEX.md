@@ -244,7 +244,7 @@
 - [Checking the last fix](measurements/checking-the-last-fix.md). Five runs of `31baf0c3` and two of `9878d14a` on real processes showed no loss or wrong answer. At the first, two of five voters traded the lead in 7 of 150 staged cases. The second ends that, but adds a stall: a key that is altered on a leader cannot be read for as long as that leader gets no manifests.
 - [Checking the new write path](measurements/checking-the-new-write-path.md). In 4.3 million commands on real clusters, no client lost an acknowledged write or got a wrong answer. But an honest copy could skip an acknowledged write after a restart, so that only the other copies kept it.
 - [Checking the operators' tools](measurements/checking-the-operators-tools.md). The guide's steps passed twice on 60 nodes, with no wrong answer. Adding, retiring and rolling racks failed no request, but rolling the routers failed about 35. Five bugs were found, and the worst can overwrite a disk key.
-- [Checking the tests that changed with deposits and resizes](measurements/checking-the-tests-of-deposits-and-resizes.md). One fault test gained a wait that hides a real stop, which must be undone. Six smaller things are tested less.
+- [Checking the tests that changed with deposits and resizes](measurements/checking-the-tests-of-deposits-and-resizes.md). One fault test had gained a wait that hid a real stop, and six smaller things were tested less. What was done about each.
 - [Checking the tests that changed with one history](measurements/checking-the-tests-of-one-history.md). Few edits made a test looser. Unchanged tests lost more: 14 planted bugs that the last release caught had come to pass. A forking liar's seed also showed a real bug.
 - [Checking the tests that changed with the feed and the write path](measurements/checking-the-tests-of-the-feed-and-write-path.md). No edit hides a lost write or a wrong answer, and no fault test's limit was raised. The scenarios no longer cover the way in which large clusters replicate, and four smaller things are tested less.
 - [Checking the tests that changed with transactions and scale](measurements/checking-the-tests-of-transactions-and-scale.md). No edit hides a lost write. One check was weakened where the manual still promises more: snapshots and reads need not fit one order. Several others are looser than their reasons require.
@@ -284,16 +284,18 @@
 - [What a transfer costs](measurements/transfers.md). A transfer across tags is three entries, and costs more than the outbox did. One bank takes about 40,000 a second, and most targets are missed.
 - [Two tests that raced with placement](measurements/two-tests-that-raced.md). Each failed once in a whole run of the checks, because the coordinator did something legal that the test had not allowed for. One needed another set-up, and the other had found a bug.
 - [Upgrading from format 5, and installing](measurements/upgrading-from-format-5.md). Someone who wrote none of the code followed the changelog, killed `5afc9e75` in mid-action, ran the fixed bugs' long scripts and installed the program. Nothing acknowledged was lost. One fixed bug had come back.
-- [What the fixes cost in speed](measurements/what-the-fixes-cost.md). In a sound cluster, payments peak about 7% lower than on the last release, and mixed traffic shows no loss.
+- [What the fixes cost in speed](measurements/what-the-fixes-cost.md). In a sound cluster, any loss against the last release is within the spread of our runs. One series had payments 7% lower, and a later one had them level.
 - [Where this round's speed went](measurements/where-the-speed-went.md). Each suspect was switched off by itself. Atomic `MGET` cost the most, then reads that wait for owed writes, then two syncs in a row. Most of the loss is waiting, and not work.
 
 ## Bugs: backups
 
 - [`backup create` exited 0 with no backup](bugs/backups/backup-exits-0-unfinished.md)
 - [An incremental backup built on a base whose parts were cut short](bugs/backups/base-cut-short.md)
+- [Damage to a beat that some ranges had begun keeps a standby closed](bugs/backups/begun-beat-blocks-promotion.md)
 - [One missing piece kept a standby closed](bugs/backups/damaged-beat-blocks-promotion.md)
 - [Searches of the archive assumed that its dates ascend](bugs/backups/dates-that-go-back.md)
 - [A router that dies while it makes a snapshot can leave it open](bugs/backups/dead-router-leaves-snapshot.md)
+- [Any disputed row kept a standby from following or being promoted](bugs/backups/dispute-blocks-promotion.md)
 - [No backup succeeded beside payments between distant sites](bugs/backups/distant-payments-starve-backup.md)
 - [A dropped recipient could read balances from later backups](bugs/backups/dropped-recipient-reads-backup.md)
 - [A dropped snapshot could be read again](bugs/backups/dropped-snapshot-comes-back.md)
@@ -320,6 +322,7 @@
 - [A standby applied a beat twice after feeders went on from a mirror](bugs/backups/mirror-makes-standby-add-twice.md)
 - [Damage that a promotion does not need blocked it](bugs/backups/needless-damage-blocks-promotion.md)
 - [One failed request stopped a backup to S3](bugs/backups/one-s3-fault-stops-backup.md)
+- [An outage of two minutes ended `standby follow`](bugs/backups/outage-ends-follower.md)
 - [A planned switch trusted the feeder's date](bugs/backups/planned-switch-trusts-date.md)
 - [A promotion does not stop the first cluster](bugs/backups/promotion-leaves-first-cluster-serving.md)
 - [A promotion gave up all after a gap with only a warning](bugs/backups/promotion-stops-at-gap-unasked.md)
@@ -343,9 +346,13 @@
 - [A copy opened a snapshot under another id than its leader](bugs/backups/snapshot-under-another-id.md)
 - [New snapshots made a purge begin again](bugs/backups/snapshots-restart-purge.md)
 - [Regular short snapshots kept ids from expiring](bugs/backups/snapshots-stop-id-clock.md)
+- [A rebuild took an old or empty heartbeat's word that a cluster was no standby](bugs/backups/stale-heartbeat-opens-standby.md)
+- [A standby's `ONCE` ids expired while it waited to be promoted](bugs/backups/standby-forgets-ids.md)
 - [Stopped backups ended a running one's snapshot](bugs/backups/stopped-backups-evict-running-one.md)
+- [After a clean stop of every router, no backup could be taken](bugs/backups/stopped-routers-stop-backups.md)
 - [A snapshot outlived its time for good](bugs/backups/tick-starves-sweep.md)
 - [The guard against torn transactions missed deletes, standbys and backups](bugs/backups/torn-guard-misses-transactions.md)
+- [`backup verify` failed an unsigned backup at a store that answers 403](bugs/backups/verify-fails-unsigned-backup.md)
 - [`backup verify` could not tell whether a spare manifest should be there](bugs/backups/verify-misjudges-missing-spare.md)
 - [`verify` passed a backup whose signature was damaged](bugs/backups/verify-skips-signature.md)
 - [`backup verify` passed a damaged spare manifest](bugs/backups/verify-skips-spare.md)
@@ -371,12 +378,14 @@
 - [A transaction that a new password had aborted was repeated without its `WATCH`](bugs/clients/aborted-exec-loses-watch.md)
 - [A power cut could lose the lines of writes that took effect](bugs/clients/access-log-not-synced.md)
 - [A batch of writes ran twice](bugs/clients/batch-applied-twice.md)
+- [Brief refusals jammed a very long pipeline of go-redis](bugs/clients/brief-refusals-jam-go-redis.md)
 - [A bulk load floods a router's slow link](bugs/clients/bulk-load-floods-router-link.md)
 - [Some hundred bulk loads stalled a router's line](bugs/clients/bulk-loads-stall-the-line.md)
 - [Connections were closed as strangers' with replies owed](bugs/clients/busy-connection-closed-as-stranger.md)
 - [After an outage, a connection that filled its link was refused for good](bugs/clients/busy-connection-refused-for-good.md)
 - [A repeat that was changed, or had others behind it, ran without its `WATCH`](bugs/clients/changed-exec-loses-watch.md)
 - [The access log said `UNKNOWN` for the writes of a connection that had closed](bugs/clients/closed-connection-logs-unknown.md)
+- [A sound log gave a closed connection's writes the outcome `NOLOG`](bugs/clients/closed-write-logged-as-nolog.md)
 - [A reader could stall a router, or fill its memory](bugs/clients/config-get-stalls-router.md)
 - [Each DEL across tags took a round trip of its own](bugs/clients/cross-tag-deletes-serialize.md)
 - [Near a slow log's capacity, writes got `NOLOG`](bugs/clients/crowded-log-gets-nolog.md)
@@ -404,6 +413,8 @@
 - [A transaction of 2,601 keys was refused for naming over 5,000](bugs/clients/ids-count-as-keys-across-tags.md)
 - [Ids ended early after `keep_once` was cut](bugs/clients/ids-end-early-after-cut.md)
 - [Followers that lacked a router's new key got an honest leader reported](bugs/clients/lagging-followers-blame-leader.md)
+- [A write at the end of a deep pipeline made go-redis resend it](bugs/clients/last-write-makes-go-redis-resend.md)
+- [A transaction's late large reply made redis-py with asyncio resend it](bugs/clients/late-exec-reply-makes-asyncio-resend.md)
 - [Late refusals and small replies made go-redis resend writes](bugs/clients/late-replies-make-go-redis-resend.md)
 - [A late large reply made redis-py with asyncio resend a write](bugs/clients/late-reply-makes-asyncio-resend.md)
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)
@@ -433,6 +444,7 @@
 - [A pipeline that read each key before and after writing it was refused](bugs/clients/read-back-pipeline-refused.md)
 - [A read-only user kept a router short of memory for good](bugs/clients/reader-holds-router-memory-for-good.md)
 - [A reader's key reached routers' sessions, and the feed's stamps](bugs/clients/readers-key-reaches-sessions.md)
+- [A busy redis-py's large reads were refused for good](bugs/clients/redis-py-large-read-refused-for-good.md)
 - [A few refused requests filled the access log's disk](bugs/clients/refusal-floods-log.md)
 - [A burst of refusals got others' writes refused on a slow log](bugs/clients/refusals-fail-slow-log.md)
 - [An `EXEC` that was answered in part ignored its changed watch](bugs/clients/refused-exec-ignores-changed-watch.md)
@@ -451,6 +463,7 @@
 - [A user who may write could still spell out others' tags with `SCAN`](bugs/clients/scan-counts-spell-others-tags.md)
 - [`SCAN` let a user with a `{*}` prefix spell out other keys' names](bugs/clients/scan-reveals-others-keys.md)
 - [The example settlement account lost a posting with a fractional date](bugs/clients/settlement-float-date.md)
+- [A snapshot that was made was answered "nothing was written"](bugs/clients/shed-snapshot-stays-open.md)
 - [A router that ran short of memory skipped a value twice](bugs/clients/short-memory-swallows-commands.md)
 - [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
 - [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
@@ -465,9 +478,12 @@
 - [Beside bulk loads on a slow log, a short pipeline is answered late](bugs/clients/slow-log-starves-short-pipeline.md)
 - [A slow `SNAPSHOT` at the end of a slow pipeline could have its writes resent](bugs/clients/snapshot-ends-slow-pipeline.md)
 - [A log that no one read hung the router](bugs/clients/stalled-log-hangs-router.md)
+- [A stop closed connections in the middle of a transaction](bugs/clients/stop-closes-within-transaction.md)
 - [A stop cut the slow pipeline of a go-redis 9 that gave no name](bugs/clients/stop-cuts-nameless-go-redis.md)
 - [A stop cut a slow pipeline of go-redis](bugs/clients/stop-cuts-slow-go-redis-pipeline.md)
+- [A stop took half a TLS record for the end of a pipeline](bugs/clients/stop-cuts-within-tls-record.md)
 - [A stopping router refused a shared connection's commands for five minutes](bugs/clients/stop-never-ends-for-shared-connection.md)
+- [A stop refused a nameless ioredis 6 for five minutes](bugs/clients/stop-refuses-nameless-ioredis.md)
 - [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
 - [A stopping router ignored a user's removal](bugs/clients/stopping-router-ignores-removal.md)
 - [In a long pipeline a delete still overtook a write that got TAGFULL](bugs/clients/tagfull-overtaken-in-long-pipeline.md)
@@ -629,7 +645,7 @@
 - [The lag read seconds when it was a minute, and `health` knew of no gap](bugs/feed/lag-and-gaps-unseen.md)
 - [A range that had absorbed hundreds lost records in every beat](bugs/feed/merged-range-loses-records.md)
 - [Mirrors still passed for the archive, and others' ids for its own](bugs/feed/mirrors-pass-for-the-archive.md)
-- [A false stamp from an earlier release still stops the feed](bugs/feed/old-false-stamp-stops-feed.md)
+- [A false stamp from an earlier release still stopped the feed](bugs/feed/old-false-stamp-stops-feed.md)
 - [An outage gave a gap for records that every node had](bugs/feed/outage-gives-false-gap.md)
 - [A user was shown a wider `DELRANGE` than had run](bugs/feed/purge-shown-too-wide.md)
 - [A range went back after two lost disks, and the feed had no gap](bugs/feed/range-goes-back-with-no-gap.md)
@@ -701,6 +717,7 @@
 - [A password that was given in place of its file was printed](bugs/operators/password-as-argument-printed.md)
 - [The console overstated a repair of overwritten data](bugs/operators/repair-overstated.md)
 - [An alert lost the key on which copies differed](bugs/operators/repeat-hides-the-key.md)
+- [`roll --resume` repeats processes after another roll](bugs/operators/resume-forgets-stopped-roll.md)
 - [`roll --resume` succeeded while the last process was not ready](bugs/operators/resumed-roll-checks-nothing.md)
 - [The advice for waiting copies led nowhere, or made things worse](bugs/operators/retire-ends-wait-for-voter.md)
 - [A retired member's alerts hid those of its namesake](bugs/operators/reused-name-hides-alert.md)
@@ -830,12 +847,14 @@
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
 - [A leader could end ids early](bugs/replication/leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](bugs/replication/leader-tail-not-kept.md)
+- [A leader that lost the approvers beside a voter that was out stopped its ranges](bugs/replication/leader-without-approvers.md)
 - [What is still the leader's word](bugs/replication/leaders-word.md)
 - [A lying leader could have a learner report dropped writes](bugs/replication/learner-reports-dropped-writes.md)
 - [A lying node could stop a range for good](bugs/replication/left-by-a-liar.md)
 - [A liar loses writes beside one cut link](bugs/replication/liar-and-cut-link.md)
 - [A liar loses writes when its peers fail in turn](bugs/replication/liar-and-failures-in-turn.md)
 - [A liar and a lost disk made a range forget a write that its third copy had noted](bugs/replication/liar-and-lost-disk.md)
+- [A liar and a lost disk hid a write if an honest copy restarted](bugs/replication/liar-lost-disk-and-restart.md)
 - [One tag with a long name let a neighbour's command stall every copy](bugs/replication/long-keys-stall.md)
 - [A loss went unreported after 64 merges](bugs/replication/loss-unreported-after-many-merges.md)
 - [A machine that is put back with its memory](bugs/replication/machine-put-back-with-memory.md)
@@ -846,6 +865,7 @@
 - [A disk that a witness knew to be old could be vouched for](bugs/replication/old-disk-vouched.md)
 - [Two processes counted as one node](bugs/replication/old-host-returns.md)
 - [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
+- [An old vouch counted as new at a node's first amendment](bugs/replication/old-vouch-pardons-after-restart.md)
 - [One old disk made a sound one count as lost](bugs/replication/one-old-disk-needs-vouch.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
 - [A laggard of a range that served was offered a pardon](bugs/replication/pardon-offered-to-laggard.md)
@@ -859,14 +879,18 @@
 - [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
 - [A reboot waited for a failed voter that had paused before](bugs/replication/reboot-waits-for-voter-that-blinked.md)
 - [An honest copy skipped a write that had a new number](bugs/replication/renumbered-write-skipped.md)
+- [With five copies, two voters handed a stopped range to and fro](bugs/replication/rescuers-take-turns.md)
 - [A reset of links to the approvers let both ends of a cut go on](bugs/replication/reset-links-void-claims.md)
+- [Beside a liar, a restart could still give up what had been passed](bugs/replication/restart-gives-up-passed-entry.md)
 - [Nodes that restarted often never compared their large ranges](bugs/replication/restarts-starve-comparison.md)
 - [A copy that returned just after a vouch stopped its range](bugs/replication/return-between-two-deposits.md)
 - [Two of three nodes stopped serving while the approvers were down](bugs/replication/returned-node-not-counted.md)
 - [A leader committed before its own sync](bugs/replication/shut-out-proof.md)
 - [A lying leader could hide a write behind a split](bugs/replication/split-hides-a-write.md)
+- [A split kept a voter with a hung disk from being shut out](bugs/replication/split-lets-hung-voter-back.md)
 - [A range stayed stopped after its liar was revoked](bugs/replication/stopped-after-revocation.md)
 - [A range never served again behind a long uncommitted log](bugs/replication/tails-deadlock.md)
+- [A tight disk discarded entries that no other voter could give](bugs/replication/tight-disk-discards-only-entries.md)
 - [Two disks that lost their last second lost a write in silence](bugs/replication/two-disks-lose-their-last-second.md)
 - [After two lost disks, no vouch brings back a range whose last copy has missed a split](bugs/replication/two-lost-disks-after-missed-split.md)
 - [Two lost disks let a laggard serve its old values, with no vouch](bugs/replication/two-lost-disks-serve-laggard.md)
