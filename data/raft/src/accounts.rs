@@ -165,6 +165,8 @@ pub(crate) struct Accounts {
     pub foreign: Index,
     /// It is a voter in the committed membership, and in the latest unless it leads. Only then does it back answers.
     pub is_voter: bool,
+    /// It has been that since it started. One that has left may have backed answers, as no learner has.
+    pub has_voted: bool,
     /// The entry that makes it a voter, or removes it. It gets past that only behind two other voters.
     pub turning_point: Option<Index>,
     /// Its log is as it was at its start through here, which is the doubt of each new account.
@@ -564,7 +566,7 @@ impl Accounts {
             entrusted.and_then(|link| if is_lost(&link) { log.link_at(account.doubt) } else { Some(link) });
         let asked = log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index);
         // A learner has backed no answer. It could never be elected to hand on what a liar has given to it alone.
-        if Some(self.passed.at.term) <= self.pardoned_in && !self.is_voter && self.turning_point.is_none() {
+        if Some(self.passed.at.term) <= self.pardoned_in && !self.has_voted && self.turning_point.is_none() {
             return Claim { asked, has_forgotten: !account.is_met, ..Claim::default() };
         }
         // A later link of its own log would not stand for one that the log lacks.

@@ -11,10 +11,17 @@
 | What a peer had passed counted as its promise, though its disk lacked it. A crash then left it bound by nothing | A claim says whether it is synced, and counts only then. A deposit never does |
 | A peer asked for a note, lost the entry in a crash, and got another of the same term from the liar. Its new claim did not replace the old, since it was no later | Within a term, a claim that the log lacks replaces one that it holds |
 
+Another 350,000 seeds then showed two more.
+
+| Cause | Fix |
+|---|---|
+| A deposit left before its maker's sync, and a crash took the entry. The next start passed another, shorter history of that term, whose deposit the lost one outranked | A deposit leaves only after that sync. Raft's test still sends them sooner, so its seed 42949799276 still fails there |
+| After a revocation a learner claims nothing. A voter that had just left counted as one | A copy that has voted since its start goes on claiming |
+
 **What failed.** Keeping every doubt of a later term stopped ranges that had passed nothing, since a note's answer already shows the other history. Giving no credit at all for a claim failed requests beside a voter whose round trips take a second.
 
-**Cost.** A claim has one more byte. In the first row's case the range can now stay stopped, where it used to lose the write.
+**Cost.** A claim has one more byte. Beside a voter that is out, a write's sync and its round trip to the approvers no longer overlap. In the first row's case the range can now stay stopped, where it used to lose the write.
 
-**Not closed, by reading.** In the last row, the log may lack both entries when the second claim comes. The first then stands. No seed has shown that.
+**Not closed, by reading.** In the last row, the log may lack both entries when the second claim comes. The first then stands. And a voter that has left and restarted still claims nothing after a revocation. No seed has shown either.
 
-**Test.** `a_copy_that_restarts_gives_up_nothing_that_it_or_its_peer_has_passed`.
+**Tests.** `a_copy_that_restarts_gives_up_nothing_that_it_or_its_peer_has_passed`, `no_deposit_leaves_before_its_makers_disk_has_it` and `a_voter_that_has_left_still_claims_what_it_passed_once_the_liar_is_revoked`.

@@ -50,7 +50,9 @@ impl Depositor {
         }
         self.pack(env, &mut services.wal);
         let all = self.lanes.values_mut().flat_map(|lane| lane.sent.values_mut());
-        let (mut due, mut count) = (Vec::from_iter(all.filter(|it| now >= it.due_ms)), 0);
+        // If a crash took a deposit that had left, it would outrank the next start's of other entries in that term.
+        let is_due = |it: &&mut Sent| now >= it.due_ms && it.logged_at <= services.wal.synced;
+        let (mut due, mut count) = (Vec::from_iter(all.filter(is_due)), 0);
         due.sort_by_key(|it| (it.due_ms, it.parcel.value.id));
         due.retain(|it| {
             count += 1 + it.parcel.value.deposits.len();
@@ -91,9 +93,7 @@ fn take_turn(executor: &mut Executor, age: &DiskAge) -> bool {
     while depositor.send(age, env, services) {}
     let needed = env.peers.alone.claims.needed();
     for lane in depositor.lanes.values_mut() {
-        held.extend(lane.sent.extract_if(.., |_, it| {
-            it.due_ms > 0 && it.logged_at <= services.wal.synced && it.holders.len() >= needed
-        }));
+        held.extend(lane.sent.extract_if(.., |_, it| it.due_ms > 0 && it.holders.len() >= needed));
     }
     env.local.depositor = depositor;
     for Parcel { peer, deposits, .. } in held.iter().map(|(_, it)| &it.parcel.value) {

@@ -12,7 +12,7 @@ pub(super) struct Sent {
     pub(super) holders: BTreeSet<ProcessId>,
     pub(super) packed_ms: Millis,
     pub(super) due_ms: Millis,
-    /// This node's own disk must have it too.
+    /// This node's own disk must have it first.
     pub(super) logged_at: Lsn,
 }
 

@@ -2,11 +2,14 @@
 
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::raft::{Entry, Link, Position, RaftMessage, Slice, opening};
+use countersign_types::wire::replica::Body;
 use countersign_types::{Message, ProcessId, Role};
 
-use crate::cluster::{Cluster, Sent, bytes};
+use crate::altered::bodies;
+use crate::cluster::{Cluster, FIRST, Sent, bytes};
 use crate::moves::has_entries;
-use crate::parting::deny_a_write;
+use crate::parting::{deny_a_write, forge};
 
 /// With each order of the three voters.
 fn each_cast() -> impl Iterator<Item = (Cluster, [ProcessId; 3])> {
@@ -238,4 +241,41 @@ fn a_liar_and_a_lost_disk_hide_no_write_that_the_third_copy_has_yet_to_hear_of()
 #[test]
 fn nor_if_the_emptied_node_restarts_meanwhile() {
     meet_before_collecting(true);
+}
+
+/// Of two deposits approvers keep the later entry. One that a crash had taken from its maker would hide the next start's.
+#[test]
+fn no_deposit_leaves_before_its_makers_disk_has_it() {
+    let (mut cluster, [_, second, third]) = each_cast().next().unwrap();
+    go_on_without(&mut cluster, third);
+    cluster.run(3_000);
+    cluster.slow_logs.insert(second);
+    cluster.lose(move |it| {
+        it.from.id == second && matches!(it.message, Message::Health(HealthMessage::Deposit(..)))
+    });
+    cluster.lost.clear();
+    // The leader says that the entry is committed, as a liar may.
+    let acknowledged = |body| match body {
+        Body::Raft(RaftMessage::Appended(it)) => Some(it),
+        Body::Matched(matched) => matched.appended,
+        _ => None,
+    };
+    let hash = cluster.history.iter().flat_map(bodies).filter_map(acknowledged).next_back().unwrap().hash;
+    let held = Link { at: cluster.copy(second, FIRST).unwrap().last, hash };
+    let term = held.at.term + 1;
+    let entry = Entry::new(Position { term, index: held.at.index + 1 }, opening(&held.hash).to_vec().into());
+    let slice = Slice {
+        after: held.at,
+        entries: vec![entry].into(),
+        commit: held.at.index + 1,
+        held: 0,
+        oldest: false,
+    };
+    let leader = cluster.voters()[0];
+    forge(&mut cluster, [leader, second], FIRST, term, RaftMessage::Append(slice));
+    cluster.run(100);
+    assert!(cluster.lost.is_empty(), "it has left");
+    cluster.slow_logs.clear();
+    cluster.run(100);
+    assert!(!cluster.lost.is_empty());
 }

@@ -340,6 +340,7 @@ impl<C: Change> Raft<C> {
         let was_voter = members.committed().voters.contains(me);
         accounts.turning_point = members.turning_point(*me).filter(|_| !(leads && was_voter));
         accounts.is_voter = was_voter && accounts.turning_point.is_none();
+        accounts.has_voted |= was_voter;
     }
 
     /// Promises the other followers its log through this entry of the present term. Its disk must have that, or a crash

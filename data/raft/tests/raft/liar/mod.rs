@@ -144,6 +144,12 @@ fn a_copy_that_restarts_gives_up_nothing_that_it_or_its_peer_has_passed() {
 }
 
 #[test]
+fn a_voter_that_has_left_still_claims_what_it_passed_once_the_liar_is_revoked() {
+    let outcome = outcome(Cast::Move, 8_589_946_866, &range::plan(8_589_946_866), false);
+    assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "{outcome:?}");
+}
+
+#[test]
 fn a_learner_that_has_left_a_voter_out_takes_no_history_that_could_replace_that_voters() {
     for seed in [5_919, 15_007] {
         let outcome = outcome(Cast::Move, seed, &range::plan(seed), false);
