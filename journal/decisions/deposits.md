@@ -49,7 +49,7 @@ We first let a later term's deposit replace an earlier one. That lost a write, s
 
 ## Cost
 
-- Each write beside a node that is out waits for a sync and a round trip to the approvers, at the leader and at the follower.
+- Each write beside a node that is out waits for a sync and then a round trip to the approvers, at the leader and at the follower.
 - A write waits for the slower follower's sync, for up to 10 ms, and then for its note. Both other copies ask for that note, where only the leader did.
 - An approver grants nothing for 1.25 s after a restart. It waits 2.5 s if its disk says that it has given a slow node a long grant. Always waiting that long broke the promise of a failover within 2 s, after a power cut.
 - A new copy beside a voter that is out asks two voters before it applies anything.

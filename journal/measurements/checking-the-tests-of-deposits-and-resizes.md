@@ -15,7 +15,7 @@ Five models that wrote none of this code read the edits to existing tests betwee
 
 | Change | Mend |
 |---|---|
-| `faults/dropped.rs` waited until every range served before the dropped copy returned. That hid a stop in 2 of 48 runs | [The stop is fixed](../bugs/replication/return-between-two-deposits.md), and the wait is gone. 75 of 75 runs passed |
+| `faults/dropped.rs` waited until every range served before the dropped copy returned. That hid a stop in 2 of 48 runs | [The stop is fixed](../bugs/replication/return-between-two-deposits.md), and the wait is gone. 75 of 75 runs passed, and 63 of 63 on a later build |
 | Scenarios stripped disks' marks from all deposits | They keep them, except on a node whose disk the test has backed up |
 | `a_write_waits_for_the_disk_of_one_follower_and_not_for_both` had a warm-up with no bound, and no planted bug | The warm-up may take three ticks. `wait-for-late-promises` and `forget-late-promises` are planted |
 | Raft's older seeds with a liar sync at each deposit | 10,000 more seeds of one failure sync lazily. One of them stays stopped after the revocation, which is the cap |
