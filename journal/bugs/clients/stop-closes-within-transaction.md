@@ -6,7 +6,7 @@
 
 **Cause.** A stop read on only for the clients that resend whole pipelines.
 
-**Fix.** For the others it reads up to the request that ends the transaction and its watches, and no further. As for any input, what comes over a second after the stop began is refused, so such an `EXEC` writes nothing.
+**Fix.** For the others it reads up to the request that ends the transaction and its watches, and no further. [It is served meanwhile](stop-refuses-client-with-forgotten-watch.md).
 
 **Test.** `a_stop_closes_no_connection_within_a_transaction`, which failed before the fix.
 

@@ -47,8 +47,10 @@ impl Connection {
         }
     }
 
+    /// One that stays open for its transaction is served throughout, since it may be all that its application has.
     pub(super) fn has_stopped_serving(&self, now_ms: Millis) -> bool {
-        self.stopping_ms.is_some_and(|since_ms| now_ms >= since_ms + SERVE_WHILE_STOPPING_MS)
+        (self.phase != Phase::Open || self.session.resends_pipelines())
+            && self.stopping_ms.is_some_and(|since_ms| now_ms >= since_ms + SERVE_WHILE_STOPPING_MS)
     }
 
     /// Whether it is stopping, and has read all that has come of the last pipeline.

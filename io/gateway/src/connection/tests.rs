@@ -800,3 +800,17 @@ fn a_stop_ends_the_connection_of_an_ioredis_6_that_gives_no_name() {
     }
     assert!(!pair.connection.takes_input());
 }
+
+#[test]
+fn a_connection_that_a_stop_keeps_open_for_its_watch_is_served_meanwhile() {
+    let mut pair = Pair::of("ioredis", "6.2");
+    pair.send("WATCH a\r\n");
+    pair.turn(0);
+    pair.connection.stop(0);
+    for now_ms in (0..HUNG_CLIENT_MS).step_by(500) {
+        pair.send("INCR b\r\n");
+        assert_eq!(pair.turn(now_ms), 1, "at {now_ms} ms");
+    }
+    pair.turn(HUNG_CLIENT_MS);
+    assert_eq!(pair.client.read(&mut [0]).unwrap(), 0);
+}
