@@ -27,8 +27,8 @@ with Cluster(nodes=3, racks=3, ranges=8, memory="128MiB") as c:
     time.sleep(3 if os.environ.get("CONTROL") else 0)
     c.stop(["router1"], signal.SIGTERM)
     try:
-        done = c.cli("backup", "create", "--to", c.scratch / "last", timeout=60)
+        done = c.cli("backup", "create", "--to", c.scratch / "last", timeout=15)
     except subprocess.TimeoutExpired:
         locks = [line for line in c.cli("status").stdout.splitlines() if line.startswith("locks")]
-        verdict(False, f"no backup after 60 s; {locks}")
+        verdict(False, f"no backup after 15 s; {locks}")
     verdict(done.returncode == 0, (done.stdout + done.stderr).splitlines()[0])

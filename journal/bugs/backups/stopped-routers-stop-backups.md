@@ -8,7 +8,7 @@
 
 **Fix.** After its last client, a stop waits until no thread has steps left, for at most 4 s. The embedded client already did so.
 
-**Test.** The script, which failed 10 times of 11 before the fix. It gives the backup 60 s, where its finder's form gave 15, so that a crowded machine cannot fail it. With the bug no backup ever ends.
+**Test.** The script, which failed 10 times of 11 before the fix.
 
 **Cost.** A stop takes some milliseconds more, or 3.5 s if a payment's range is down.
 

@@ -6,8 +6,6 @@
 
 **Cause.** Only reads gave way.
 
-**Fix.** A write's reply gives way to `UNKNOWN` on the same terms, if it is larger than any one value. So a lone `GETDEL` never loses what it has taken.
+**What failed.** We let a write's reply give way to `UNKNOWN` if it was larger than any one value, and the script then held five times of five. But the independent test of stops showed that this broke the order of a pipeline (`shed-write-is-overtaken`): later writes to its tags had already run, where an error must stop them. So it was undone, and `a_write_that_has_run_keeps_its_reply_however_late_and_large` guards that.
 
-**Test.** `a_write_whose_late_reply_of_many_values_could_not_arrive_in_time_is_unknown`, which failed before the fix.
-
-**Cost.** Fast links pay too. Such a transaction has run, and its client must look for itself.
+**Open.** The choice would have to be made when the result comes, before the next write leaves. That was not tried. The script and `known_issue_a_late_transaction_with_a_large_reply_is_not_resent` show the bug.

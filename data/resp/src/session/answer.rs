@@ -111,7 +111,6 @@ impl Session {
         let mut state = std::mem::take(&mut self.lanes[oldest].state);
         if self.must_shed(&self.lanes[oldest], &state, service.now_ms) {
             state = match state {
-                _ if self.lanes[oldest].writes() => State::Done(Frame::failure(&Failure::Unknown, true)),
                 State::Settled(_) => State::Settled(Err(Failure::Overloaded)),
                 _ => State::Done(Frame::Overloaded),
             };

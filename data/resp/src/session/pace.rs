@@ -8,7 +8,6 @@
 use std::hash::BuildHasher;
 
 use countersign_types::Millis;
-use countersign_types::keys::MAX_VALUE_BYTES;
 
 use super::room::Room;
 use super::{Admission, ENTRY_BYTES, Session};
@@ -19,7 +18,7 @@ use crate::limits::{
     ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, EXPLAINED_BYTES, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS,
     LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
     MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
-    SLOW_LINK_BYTES_PER_MS, SMALL_RESULT_BYTES, STALLED_MS,
+    SLOW_LINK_BYTES_PER_MS, STALLED_MS,
 };
 use crate::login::Lapse;
 use crate::request::CommandId;
@@ -333,12 +332,12 @@ impl Session {
         self.pace.write_took_ms
     }
 
-    /// Whether a result must give way to an error. It has been held up, and on a slow link could no longer reach a client that
-    /// would then resend its writes. That of a write does so only if it holds several values, and so is no lone `GETDEL`.
+    /// Whether the result of a read must give way to an error. It has been held up, and on a slow link could no longer reach a
+    /// client that would then resend its writes. A write's never does, since later writes to its tags may have run by now.
     #[inline]
     pub(super) fn must_shed(&self, entry: &Entry, result: &State, now_ms: Millis) -> bool {
         let began_ms = self.pace.began_ms(entry);
-        if !self.resends_pipelines() || !entry.has_left || now_ms < began_ms + STALLED_MS {
+        if !self.resends_pipelines() || entry.writes() || !entry.has_left || now_ms < began_ms + STALLED_MS {
             return false;
         }
         let own_bytes = match result {
@@ -347,7 +346,7 @@ impl Session {
             _ => return false,
         };
         let is_snapshot = entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Snapshots { .. }));
-        if is_snapshot || (entry.writes() && own_bytes <= MAX_VALUE_BYTES + SMALL_RESULT_BYTES) {
+        if is_snapshot {
             return false;
         }
         let bytes = own_bytes + if entry.part.is_some() { self.parts.joined.text.len() } else { 0 };

@@ -353,25 +353,28 @@ fn nor_does_a_lone_read_of_redis_py_that_follows_the_reply_to_a_write() {
     assert!(world.take_output().starts_with("*3"));
 }
 
+/// The reply to a transaction with a debit and 3 MiB of reads, and that to the write behind it, after a stall.
+fn behind_a_late_exec() -> String {
+    let mut world = World::new();
+    world.call_elsewhere(&format!("SET large {}", "v".repeat(1 << 20)));
+    world.call("CLIENT SETINFO LIB-NAME redis-py");
+    world.send("MULTI; INCR a; MGET large large large; EXEC; INCR a");
+    world.take_output();
+    world.service.now_ms = 3_500;
+    world.run_commands();
+    world.take_output()
+}
+
 #[test]
-fn a_write_whose_late_reply_of_many_values_could_not_arrive_in_time_is_unknown() {
-    let large = "v".repeat(1 << 20);
-    for name in ["redis-py", "go-redis"] {
-        for (command, is_unknown) in [
-            ("INCR a; MGET large large large".into(), true),
-            ("GETDEL large".into(), false),
-            (format!("MSET a {large} b {large} c {large}"), false),
-        ] {
-            let mut world = World::new();
-            world.call_elsewhere(&format!("SET large {large}"));
-            world.call(&format!("CLIENT SETINFO LIB-NAME {name}; CLIENT SETINFO LIB-VER 9.24.1"));
-            world.send(&format!("MULTI; {command}; EXEC"));
-            world.take_output();
-            world.service.now_ms = 3_500;
-            world.run_commands();
-            assert_eq!(world.take_output().starts_with("-UNKNOWN"), is_unknown, "{name}: {command:.20}");
-        }
-    }
+fn a_write_that_has_run_keeps_its_reply_however_late_and_large() {
+    let replies = behind_a_late_exec();
+    assert!(replies.starts_with("*2 :1") && replies.ends_with(":2"), "{replies:.100}");
+}
+
+#[test]
+#[should_panic(expected = "the reply arrives in time at 10 Mbit/s")]
+fn known_issue_a_late_transaction_with_a_large_reply_is_not_resent() {
+    assert!(behind_a_late_exec().len() < 1_500 * 1_250, "the reply arrives in time at 10 Mbit/s");
 }
 
 #[test]
