@@ -10,4 +10,4 @@
 
 **Cost.** None. It says so at each try, and `standby-behind` still comes.
 
-**Tests.** The script `outage-ends-follower`, which takes minutes. `a_follower_outlasts_an_outage_but_not_damage` checks only which errors count. No outage of a store was tried.
+**Tests.** The script `outage-ends-follower`, which takes minutes. `a_follower_outlasts_an_outage_but_not_damage` checks only which errors count. The independent test of this fix saw the follower outlast a store that was silent for 270 s, in its one run.

@@ -12,6 +12,6 @@
 
 **Cost.** A standby's ids take a few bytes more, and each is written once more after the promotion.
 
-**Left,** by reading. If the first cluster is down for longer than `keep_once` and then returns, the standby ends the ids from before that, which the first cluster keeps a while longer.
+**Still open.** If the first cluster is down for longer than `keep_once` and then returns, one new beat takes the lag to zero. The standby then ends the ids from before that, which the first cluster keeps a while longer. The independent test of this fix showed a double payment so, in 2 runs of 2. A fix needs a clock in the stage that counts only the time for which the feed ran, and none was tried. `known_issue_a_standbys_id_outlasts_an_outage_of_the_first_cluster_that_returns_briefly` is expected to fail.
 
 **Tests.** `a_standbys_id_outlasts_the_wait_for_its_promotion_by_a_whole_period`, `a_standbys_id_expires_while_the_feed_goes_on`, and the script `late-promotion-forgets-ids`.

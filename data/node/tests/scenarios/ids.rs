@@ -202,6 +202,18 @@ fn a_standbys_id_outlasts_the_wait_for_its_promotion_by_a_whole_period() {
 }
 
 #[test]
+#[should_panic(expected = "it was paid twice")]
+fn known_issue_a_standbys_id_outlasts_an_outage_of_the_first_cluster_that_returns_briefly() {
+    let (mut cluster, _) = restoring_an_id();
+    follow(&mut cluster, false);
+    cluster.run(2 * LIFE_MS);
+    follow(&mut cluster, false);
+    cluster.run(LIFE_MS / 2);
+    follow(&mut cluster, true);
+    assert_eq!(pay(&mut cluster, "{a}", "restored"), 1, "it was paid twice");
+}
+
+#[test]
 fn a_standbys_id_expires_while_the_feed_goes_on() {
     let (mut cluster, _) = restoring_an_id();
     for second in 0..2 * LIFE_MS / 1000 {
