@@ -19,4 +19,4 @@
 
 **Cost.** An emptied copy also waits for a voter that fails between its status and the meeting. A copy may restart with an unsent entry that the others have replaced. If one of those loses its disk before it has deposited or noted an entry of the new term, the range waits for a vouch.
 
-**Tests.** `three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar`, `five_voters_back_no_other_history_after_a_lost_disk_beside_a_liar` and `nor_if_the_emptied_node_restarts_meanwhile`. All of 90,000 such seeds pass.
+**Tests.** `three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar`, `an_emptied_copy_of_five_keeps_what_the_others_have_promised_it` and `nor_if_the_emptied_node_restarts_meanwhile`. All of 90,000 such seeds pass. Random runs of five voters pass without the first cure too, so that case is staged, and fails without it.

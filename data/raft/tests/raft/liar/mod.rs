@@ -197,6 +197,11 @@ fn three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_l
 }
 
 #[test]
+fn an_emptied_copy_of_five_keeps_what_the_others_have_promised_it() {
+    assert_eq!(lose_the_only_disk_that_has_passed(), None);
+}
+
+#[test]
 fn five_voters_back_no_other_history_after_a_lost_disk_beside_a_liar() {
     for first in [EMPTIED_SEEDS, EMPTIED_SEEDS + TOGETHER_SEEDS] {
         run(Cast::Five, first..first + 2_000);

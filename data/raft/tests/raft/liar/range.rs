@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use countersign_raft::{Data, Environment, Link, Output, Raft, RaftMessage, Trust};
+use countersign_raft::{Data, Environment, Link, Output, Raft, RaftMessage, Slice, Trust};
 use countersign_types::order::{Order, Seat, Shape, Step, Voters};
 use countersign_types::wire::history::{Bond, Deposit};
+use countersign_types::wire::raft::opening;
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -747,6 +748,50 @@ impl Range {
         self.run_fairly(PATIENCE_MS, false);
         commit(self) > before
     }
+}
+
+/// Of five voters only one passes a write, on the others' promises, and then it loses its disk. Random runs seldom get there.
+pub fn lose_the_only_disk_that_has_passed() -> Option<String> {
+    let mut range = Range::new(Cast::Five, Random::seed_from_u64(0));
+    let (liar, loser) = (range.liar, range.raft(0).me());
+    let lead = |range: &mut Range, at: usize, end: Link, commit| {
+        let slice = Slice {
+            after: ROOT.at,
+            entries: range.tree.entries(0, end).into(),
+            commit,
+            held: 0,
+            oldest: false,
+        };
+        let (to, message) = (range.raft(at).me(), RaftMessage::Append(slice));
+        range.deliver(Envelope { from: liar, to, term: end.at.term, message });
+    };
+    // The others hear nothing of each other.
+    let run = |range: &mut Range| {
+        for _ in 0..20 {
+            range.copies[0].view.now += TICK_MS;
+            range.drive(0, |raft, env, out| raft.tick(env, out));
+            (0..range.copies.len()).for_each(|at| range.sync(at));
+            let messages = std::mem::take(&mut range.messages).into_iter();
+            messages.filter(|it| [it.from, it.to].contains(&loser)).for_each(|it| range.deliver(it));
+            let questions = std::mem::take(&mut range.to_liar).into_iter();
+            questions.filter(|it| it.from == loser).for_each(|it| range.answer(it));
+        }
+    };
+    range.boldness = 0;
+    let opened = range.tree.grow(ROOT, 10, &opening(&ROOT.hash));
+    let write = range.tree.grow(opened, 10, b"w");
+    (0..range.copies.len()).for_each(|at| lead(&mut range, at, write, 0));
+    (0..range.copies.len()).for_each(|at| range.sync(at));
+    let promises = std::mem::take(&mut range.messages).into_iter();
+    promises.filter(|it| it.to == loser).for_each(|it| range.deliver(it));
+    assert_eq!(range.answered, write);
+    range.messages.clear();
+    range.empty(0);
+    run(&mut range);
+    let other = range.tree.grow(opened, 11, &opening(&opened.hash));
+    lead(&mut range, 0, other, other.at.index);
+    run(&mut range);
+    range.violation
 }
 
 /// From this seed on, leaders send entries early.
