@@ -9,3 +9,5 @@
 **Left.** A beat that changes the row needs a settlement first, as any write does. An addition would give the copies different sums.
 
 **Test.** `a_standbys_step_depends_only_on_the_rows_that_it_changes`.
+
+**Cost.** A promoted cluster can begin with a row in dispute, which operators must then settle. Its speed was not measured.

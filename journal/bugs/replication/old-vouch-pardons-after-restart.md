@@ -9,3 +9,5 @@
 **Fix.** It begins with the charter that it starts from.
 
 **Test.** `an_old_vouch_pardons_no_copy_at_the_first_amendment_after_its_start`.
+
+**Cost.** Not measured. Only the charter that a start compares with has changed.

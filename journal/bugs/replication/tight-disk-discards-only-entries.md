@@ -9,3 +9,5 @@
 **Fix.** Discarding asks too. An honest voter holds such entries in its memory for unapplied ones, so a node keeps that much and no more. A follower that understates its commit therefore cannot fill its leader's disk.
 
 **Test.** `so_it_does_on_tight_disks`.
+
+**Cost.** A tight disk can keep as many more missed entries as fit in a node's memory for unapplied ones. Not measured.
