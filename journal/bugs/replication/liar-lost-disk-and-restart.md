@@ -17,6 +17,8 @@
 
 **A wrong guess.** We had thought that the third copy could not know, since it cannot tell a promise from an entry that came early. It need not: keeping both costs an honest range a wait only in the case below.
 
-**Cost.** An emptied copy also waits for a voter that fails between its status and the meeting. A copy may restart with an unsent entry that the others have replaced. If one of those loses its disk before it has deposited or noted an entry of the new term, the range waits for a vouch.
+**Cost.** An emptied copy also waits for a voter that fails between its status and the meeting. A copy may restart with an unsent entry that the others have replaced. If one of those loses its disk before it has deposited or noted an entry of the new term, the range waits for a vouch. The simulator's seed 2000138 met that, and `known_issue_a_range_goes_on_by_itself_after_a_disk_is_lost_between_two_tails` stages it.
+
+**A bug of the fix.** The emptied copy took a promise of a dead term's tail for proof of a fork, and reported `forked-range` in an honest cluster, in that seed and in 2000323. It now does so only for another entry in the very same place.
 
 **Tests.** `three_voters_back_no_other_history_after_a_lost_disk_and_a_restart_beside_a_liar`, `an_emptied_copy_of_five_keeps_what_the_others_have_promised_it` and `nor_if_the_emptied_node_restarts_meanwhile`. All of 90,000 such seeds pass. Random runs of five voters pass without the first cure too, so that case is staged, and fails without it.

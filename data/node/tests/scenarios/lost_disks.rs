@@ -9,6 +9,7 @@ use countersign_types::{Message, ProcessId, Role};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
+use crate::moves::has_entries;
 use crate::proofs::take_checkpoint;
 use crate::rebuilds::rebuild;
 
@@ -277,4 +278,40 @@ fn an_old_vouch_pardons_no_copy_at_the_first_amendment_after_its_start() {
         cluster.amend(|_| {});
         cluster.run(1_000);
     }
+}
+
+/// A leader crashes with an unsent entry. The others open a term, and one of them loses its disk before any deposit is held.
+fn lose_a_disk_between_two_tails() -> Cluster {
+    let mut cluster = Cluster::new(3, 1);
+    let [first, others @ ..] = cluster.voters();
+    cluster.write("k");
+    cluster.run(3_000);
+    cluster.lose(has_entries);
+    cluster.submit(1, Op::Set { key: bytes("z"), value: bytes("z") });
+    cluster.deliver_all();
+    cluster.crash(first);
+    cluster.lose(|sent| matches!(sent.message, Message::Health(HealthMessage::Deposit(..))));
+    cluster.run(1_500);
+    let emptied = others.into_iter().find(|&node| !cluster.copy(node, FIRST).unwrap().leads).unwrap();
+    others.into_iter().for_each(|node| cluster.crash(node));
+    cluster.disk(emptied).wipe();
+    cluster.heal();
+    cluster.voters().into_iter().for_each(|node| cluster.start(node));
+    cluster.run(10_000);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "k cannot be written")]
+fn known_issue_a_range_goes_on_by_itself_after_a_disk_is_lost_between_two_tails() {
+    lose_a_disk_between_two_tails().write("k");
+}
+
+#[test]
+fn it_reports_no_fork_and_goes_on_after_a_vouch() {
+    let mut cluster = lose_a_disk_between_two_tails();
+    assert!(!cluster.reported.contains(&Kind::ForkedRange), "{:?}", cluster.details);
+    cluster.sign_for_missing_writes();
+    cluster.settle();
+    cluster.assert_holds("k");
 }

@@ -455,7 +455,10 @@ impl<C: Change> Raft<C> {
         let (creditor, lacked) = (accounts.contradicted_by(log), accounts.lacked(log).next().map(|it| it.0));
         // An honest copy may hold the tail of a term that came to nothing, where a later leader has committed older entries.
         let is_current = log.last().term == *term;
-        let forked = creditor.filter(|(_, link)| is_current || log.holds(link.at)).map(|it| it.0);
+        // So may one that has pledged it to a copy which has lost its disk.
+        let is_pledged = |link: &Link| accounts.others.iter().any(|it| it.pledged.as_deref() == Some(link));
+        let is_forked = |link: &Link| log.holds(link.at) || (is_current && !is_pledged(link));
+        let forked = creditor.filter(|(_, link)| is_forked(link)).map(|it| it.0);
         let suspected = creditor.filter(|_| self.following(env).is_none()).map(|it| it.0);
         // No honest copy overrules an entry of the present term, or one that a quorum has.
         let is_overruled = accounts.would_drop.is_some_and(|it| is_current || it.at.index <= accounts.asked);
