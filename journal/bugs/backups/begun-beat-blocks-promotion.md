@@ -22,4 +22,4 @@ Passing earlier beats unasked would be wrong: a range that a rebuild has set bac
 
 **Cost.** The standby stays closed until operators find a sound copy of that beat.
 
-**Tests.** `known_issue_a_standby_can_be_promoted_without_a_beat_that_only_some_ranges_have` is expected to fail. `a_promotion_without_its_archive_gives_nothing_up` guards against the failed fix, as do the scripts `refused-promotion-holes-standby`, `torn-at-drops-sound-beats` and `unreadable-store-taken-for-damage`.
+**Tests.** `known_issue_a_standby_can_be_promoted_without_a_beat_that_only_some_ranges_have` and `known_issue_a_standby_whose_archive_is_lost_can_be_promoted_with_what_it_has` are expected to fail. `a_promotion_without_its_archive_gives_nothing_up` guards against the failed fix, as do the scripts `refused-promotion-holes-standby`, `torn-at-drops-sound-beats` and `unreadable-store-taken-for-damage`.

@@ -321,11 +321,23 @@ fn known_issue_a_standby_can_be_promoted_without_a_beat_that_only_some_ranges_ha
 }
 
 #[test]
+#[should_panic = "it stays closed"]
+fn known_issue_a_standby_whose_archive_is_lost_can_be_promoted_with_what_it_has() {
+    let source = cluster(1, &["--feeders=1"]);
+    let (standby, [feed, signer]) = standby_of(&source);
+    source.terminate(&["feeder1"]);
+    fs::remove_dir_all(source.dir().join("feed/beats")).unwrap();
+    assert!(is_promoted_as_advised(&standby, &feed, &signer), "it stays closed");
+}
+
+#[test]
 fn a_promotion_without_its_archive_gives_nothing_up() {
     let source = cluster(1, &["--feeders=1"]);
     let (standby, [feed, signer]) = standby_of(&source);
     call(&mut source.client(), "INCR {bob}");
-    assert!(!is_promoted_as_advised(&standby, &format!("--feed={}", text(standby.scratch())), &signer));
+    let elsewhere = format!("--feed={}", text(standby.scratch()));
+    assert_fails(standby.ask(&["standby", "promote", &elsewhere, &signer]), "is not this standby's archive");
+    assert!(!is_promoted_as_advised(&standby, &elsewhere, &signer));
     let after = spell(SystemTime::now());
     standby.ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &after]).unwrap();
     assert_eq!(listing(&standby), listing(&source));
