@@ -464,6 +464,7 @@
 - [`SCAN` let a user with a `{*}` prefix spell out other keys' names](bugs/clients/scan-reveals-others-keys.md)
 - [The example settlement account lost a posting with a fractional date](bugs/clients/settlement-float-date.md)
 - [A snapshot that was made was answered "nothing was written"](bugs/clients/shed-snapshot-stays-open.md)
+- [A late `EXEC` got `UNKNOWN` after the writes behind it had run](bugs/clients/shed-write-is-overtaken.md)
 - [A router that ran short of memory skipped a value twice](bugs/clients/short-memory-swallows-commands.md)
 - [A short pipeline of slow listings was answered late, and a deep one of logged transactions refused](bugs/clients/short-pipeline-answered-late.md)
 - [A users file that was cut short widened rights](bugs/clients/short-users-file-widens-rights.md)
@@ -483,6 +484,7 @@
 - [A stop cut a slow pipeline of go-redis](bugs/clients/stop-cuts-slow-go-redis-pipeline.md)
 - [A stop took half a TLS record for the end of a pipeline](bugs/clients/stop-cuts-within-tls-record.md)
 - [A stopping router refused a shared connection's commands for five minutes](bugs/clients/stop-never-ends-for-shared-connection.md)
+- [A stop refused a client with a forgotten `WATCH` for 9 s](bugs/clients/stop-refuses-client-with-forgotten-watch.md)
 - [A stop refused a nameless ioredis 6 for five minutes](bugs/clients/stop-refuses-nameless-ioredis.md)
 - [A stop held a reply past its client's timeout](bugs/clients/stop-times-out-pipeline-on-slow-link.md)
 - [A stopping router ignored a user's removal](bugs/clients/stopping-router-ignores-removal.md)
