@@ -838,6 +838,7 @@
 - [A displaced process confirmed an old value](bugs/replication/displaced-process-confirms-read.md)
 - [A dropped write was not reported if its copy came back quickly](bugs/replication/doubt-logged-after-the-drop.md)
 - [An honest copy applied a write in another entry's place](bugs/replication/dropped-entry-applied.md)
+- [An emptied node never recovered beside a slow voter](bugs/replication/emptied-disk-beside-slow-voter.md)
 - [An emptied disk passed for a new one](bugs/replication/emptied-disk-passes-for-new.md)
 - [Five seeds that failed before one history](bugs/replication/five-old-seeds.md)
 - [A read that was retried too often shunned its only follower](bugs/replication/forgotten-challenge-stalls-a-read.md)

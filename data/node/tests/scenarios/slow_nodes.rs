@@ -1,9 +1,11 @@
 //! A node that runs, but seldom.
 
 use countersign_types::command::Op;
+use countersign_types::machine::TICK_MS;
 use countersign_types::{Bytes, ProcessId, Role};
 
 use crate::cluster::{Cluster, FIRST};
+use crate::congestion::Queues;
 
 const NODE: ProcessId = ProcessId(0);
 
@@ -117,4 +119,27 @@ fn a_repair_ends_although_both_surviving_voters_sit_out() {
     stutter(&mut cluster, 2);
     let written = std::iter::from_fn(|| cluster.poll_result(0)).filter(Result::is_ok);
     assert_eq!(written.count(), keys.len());
+}
+
+/// Only the slow voter can tell the emptied one what it has promised, so it must be asked though it sits out.
+#[test]
+fn an_emptied_node_recovers_beside_a_voter_that_sits_out() {
+    let mut cluster = Cluster::new(3, 6);
+    let (emptied, mut queues) = (ProcessId(1), Queues::around(NODE));
+    let mut run = |cluster: &mut Cluster, length_ms| {
+        cluster.lose(|sent| sent.to == NODE && sent.from.id.0 < 3);
+        for _ in 0..length_ms / TICK_MS {
+            cluster.submit(0, Op::Set { key: "k".into(), value: "v".into() });
+            cluster.run(TICK_MS);
+            queues.pass_on(cluster, |_, _, _| 150);
+        }
+    };
+    run(&mut cluster, 5_000);
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    run(&mut cluster, 1_000);
+    cluster.start(emptied);
+    cluster.stall(&[NODE], 3_000, |_| {});
+    run(&mut cluster, 15_000);
+    assert_eq!(cluster.node(emptied).unwrap().copies().filter(|copy| copy.ready).count(), 6);
 }

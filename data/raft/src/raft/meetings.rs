@@ -119,8 +119,11 @@ impl<C: Change> Raft<C> {
         // One that is out for leaving questions unanswered stays out only while they go on.
         let is_unanswered = account.question.as_ref().is_some_and(|it| it.unanswered_since.is_some());
         // A copy that is joining or leaving needs voters to witness that, even if they sit out. One that is behind needs one.
+        // One that has lost its disk must meet each voter that it has not excused.
         let is_needed = || {
-            !accounts.is_voter || (!self.may_answer() && accounts.voters().all(|it| env.is_out(it.seat.node)))
+            !accounts.is_voter
+                || (!account.is_met && !account.is_excused && self.state.is_lost(env))
+                || (!self.may_answer() && accounts.voters().all(|it| env.is_out(it.seat.node)))
         };
         if self.is_retiring || (env.is_out(node) && !(env.hears(node) && (is_unanswered || is_needed()))) {
             return None;
