@@ -240,6 +240,7 @@
 - [Checking the aged store, expiry by cut-off, and streamed images](measurements/checking-the-aged-store.md). Reading found no lost data and no id that ends early. It found one way for honest copies to differ: a split during an unfinished restore. Nothing was run.
 - [Checking the changed tests of format 7](measurements/checking-the-changed-tests-of-format-7.md). A model that wrote none of the changes read them and ran nothing: most are as strict or stricter, but one workload now avoids a real bug, and several checks allow more.
 - [Checking the feed, restores to a moment and the standby](measurements/checking-the-feed.md). Under faults, the feed, restores and promoted standbys matched what clients were told. Reading the code found a promotion that tears transactions, one that damage blocks, and a leak of `ONCE` ids.
+- [Checking the last fixes of format 7](measurements/checking-the-fixes-of-format-7.md). Records of 2.6 million requests under faults showed no loss or wrong answer. But every tester who attacked a fix found a bug, and many of those bugs came from the fixes.
 - [Checking the last changes](measurements/checking-the-last-changes.md). Five short runs of `c8314abe` showed no loss, wrong answer or crash in 2.3 million replies. One changed check is looser than it needs to be. The last build, `ecb0a14a`, was not run.
 - [Checking the last fix](measurements/checking-the-last-fix.md). Five runs of `31baf0c3` and two of `9878d14a` on real processes showed no loss or wrong answer. At the first, two of five voters traded the lead in 7 of 150 staged cases. The second ends that, but adds a stall: a key that is altered on a leader cannot be read for as long as that leader gets no manifests.
 - [Checking the new write path](measurements/checking-the-new-write-path.md). In 4.3 million commands on real clusters, no client lost an acknowledged write or got a wrong answer. But an honest copy could skip an acknowledged write after a restart, so that only the other copies kept it.
@@ -828,6 +829,7 @@
 - [Both ends of a cut went on alone, though they shared two approvers](bugs/replication/both-ends-go-on.md)
 - [A busy follower and its leader flooded each other](bugs/replication/busy-follower-floods-its-leader.md)
 - [A copy dropped entries that only it had committed](bugs/replication/commits-alone.md)
+- [A moving range is slow to answer after a crash beside a failed voter](bugs/replication/crash-in-a-move-beside-a-failed-voter.md)
 - [After 1,024 starts, a vouch covered an old disk again](bugs/replication/crash-loop-ends-fencing.md)
 - [A voter that was cut from a leaving one stayed in the move](bugs/replication/cut-from-the-leaving-voter.md)
 - [A cut stopped honest ranges while approvers were down or parted](bugs/replication/cut-link-beside-few-approvers.md)
@@ -870,6 +872,7 @@
 - [An old word that an entry was overruled lost a write](bugs/replication/old-overruling-drops-a-write.md)
 - [An old vouch counted as new at a node's first amendment](bugs/replication/old-vouch-pardons-after-restart.md)
 - [One old disk made a sound one count as lost](bugs/replication/one-old-disk-needs-vouch.md)
+- [A follower panicked if it trimmed an opening that it had yet to pass](bugs/replication/opening-trimmed-before-it-is-passed.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
 - [A laggard of a range that served was offered a pardon](bugs/replication/pardon-offered-to-laggard.md)
 - [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)

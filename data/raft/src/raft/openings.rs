@@ -48,7 +48,9 @@ impl<C: Change> Raft<C> {
     #[inline]
     pub(super) fn follow_opening(&mut self, env: &dyn Environment) {
         let Accounts { prepared, leader_commit, passed, .. } = self.state.accounts;
-        if prepared > passed.at.index && leader_commit >= prepared {
+        // Witnesses may have let it apply and trim that entry. It then passes all that it has committed, once it is sure.
+        let is_held = prepared >= self.state.log.base().index;
+        if prepared > passed.at.index && leader_commit >= prepared && is_held {
             self.pass(prepared, env);
         }
     }
