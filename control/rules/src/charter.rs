@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::charter::{UnknownRules, usual_keep_feed_ms};
 use countersign_types::keys::{MAX_KEY_BYTES, group};
-use countersign_types::{Charter, Genesis, Limits, Member, Role, RulesVersion, Standing};
+use countersign_types::{Charter, Feature, Genesis, Limits, Member, Role, RulesVersion, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{APPROVERS, FORMER_KEYS, MAX_MEMBERS, MAX_SITES, MAX_WEIGHT};
@@ -122,6 +122,9 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     charter.members.iter().try_for_each(check_member)?;
     check_distinct(charter)?;
     check_fifth_settings(charter)?;
+    if !charter.has(Feature::SeventhSettings) && !charter.seventh.is_empty() {
+        return Err(CharterError::BeyondRules(charter.rules));
+    }
     check_limits(&charter.limits)?;
 
     let approvers = charter.with_role(Role::Approver).count();

@@ -24,6 +24,7 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         recent: _,
         feeders: _,
         keep_feed_ms: _,
+        seventh: _,
         extensions: _,
     } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];

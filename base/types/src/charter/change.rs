@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, Endorsed, Limits, Member, Role, RulesVersion};
+use super::{Charter, Endorsed, Limits, Member, Role, RulesVersion, Seventh};
 use crate::{ClusterId, Hash, ProcessId, Signable};
 
 /// A change is void once so many others have followed its base. Each adds about 40 bytes to every charter.
@@ -26,6 +26,8 @@ pub enum Part {
     Member(ProcessId),
     /// By its position in [`Limits`].
     Limit(u8),
+    /// The [`Seventh`] settings, as one.
+    Seventh,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,9 @@ pub struct Change {
     /// They take the next free ids.
     added: Vec<Listing>,
     limits: Vec<(u8, u64, u64)>,
+    /// Old and new. A change that leaves them alone has the bytes that it had before there were any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    seventh: Option<(Seventh, Seventh)>,
 }
 
 impl Signable for Change {
@@ -64,6 +69,8 @@ pub enum Conflict {
     Member(String),
     #[error("another amendment has changed the same limit")]
     Limit,
+    #[error("another amendment has changed the same setting")]
+    Setting,
     #[error("an amendment that voids all earlier drafts has come into force, or {MAX_RECENT} others have")]
     Base,
 }
@@ -202,8 +209,9 @@ impl Change {
         let limits = (0..).zip(was.limits.values()).zip(next.limits.values());
         let limits: Vec<_> =
             limits.map(|((at, old), new)| (at, old, new)).filter(|it| it.1 != it.2).collect();
-        let is_empty = edited.is_empty() && added.is_empty() && limits.is_empty();
-        (was.rules >= RulesVersion::V5 && !is_empty).then_some(Self { base, edited, added, limits })
+        let seventh = (was.seventh != next.seventh).then(|| (was.seventh.clone(), next.seventh.clone()));
+        let is_empty = edited.is_empty() && added.is_empty() && limits.is_empty() && seventh.is_none();
+        (was.rules >= RulesVersion::V5 && !is_empty).then_some(Self { base, edited, added, limits, seventh })
     }
 
     pub fn id(&self) -> Hash {
@@ -237,6 +245,13 @@ impl Change {
                 return Err(Conflict::Limit);
             }
             parts.insert(Part::Limit(at));
+        }
+        if let Some((old, new)) = &self.seventh {
+            if !is_untouched(Part::Seventh) || was.seventh != *old {
+                return Err(Conflict::Setting);
+            }
+            next.seventh.clone_from(new);
+            parts.insert(Part::Seventh);
         }
         recent.push(Recent { mark, parts });
         recent.drain(..recent.len().saturating_sub(MAX_RECENT));

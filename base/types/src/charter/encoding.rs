@@ -7,6 +7,7 @@
 //! rules 4     or those two and the hash of the charter that it follows
 //!             or those two, that hash if there is one, and the date at which its epoch lapses
 //! rules 5     or those two, 32 zeros, that hash and that date if it has them, and its own settings unless all are empty
+//! rules 7     or all of those, empty or not, and then its own settings unless all are empty
 //! ```
 //!
 //! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
@@ -18,13 +19,13 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Charter, Recent, RulesVersion, usual_keep_feed_ms};
+use super::{Charter, Recent, RulesVersion, Seventh, usual_keep_feed_ms};
 use crate::{Bytes, Hash, Millis, ProcessId, codec};
 
 /// The part that every charter has, and the part that the first ones lack.
 const PARTS: usize = 2;
 
-type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>, Option<Millis>, Fifth);
+type Settings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>, Option<Hash>, Option<Millis>, Fifth, Seventh);
 
 /// What the fifth rules add.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -43,10 +44,15 @@ fn write_settings(
     follows: Option<Hash>,
     lapses_ms: Option<Millis>,
     fifth: &Fifth,
+    seventh: &Seventh,
 ) -> Option<Vec<u8>> {
     // The zeros keep these bytes from being a valid encoding in any of the forms below.
+    let up_to_fifth = (purgers, vouched_starts, Hash::default(), follows, lapses_ms, fifth);
+    if !seventh.is_empty() {
+        return Some(codec::encode(&(up_to_fifth, seventh)));
+    }
     if *fifth != Fifth::default() {
-        return Some(codec::encode(&(purgers, vouched_starts, Hash::default(), follows, lapses_ms, fifth)));
+        return Some(codec::encode(&up_to_fifth));
     }
     if let Some(lapses_ms) = lapses_ms {
         return Some(codec::encode(&(purgers, vouched_starts, follows, lapses_ms)));
@@ -60,7 +66,7 @@ fn write_settings(
 
 /// Any bytes but the one encoding of some settings stay extensions, for which the rules refuse the charter.
 fn read_settings(extensions: &[u8]) -> Option<Settings> {
-    let readings: [Result<Settings, _>; 4] = [
+    let earlier: [Result<_, _>; 4] = [
         codec::decode(extensions).map(|(purgers, starts)| (purgers, starts, None, None, Fifth::default())),
         codec::decode(extensions)
             .map(|(purgers, starts, hash)| (purgers, starts, Some(hash), None, Fifth::default())),
@@ -69,9 +75,16 @@ fn read_settings(extensions: &[u8]) -> Option<Settings> {
         codec::decode(extensions)
             .map(|(purgers, starts, Hash(_), hash, ms, fifth)| (purgers, starts, hash, ms, fifth)),
     ];
-    readings.into_iter().flatten().find(|(purgers, vouched_starts, follows, lapses_ms, fifth)| {
+    let earlier = earlier
+        .into_iter()
+        .flatten()
+        .map(|(purgers, starts, hash, ms, fifth)| (purgers, starts, hash, ms, fifth, Seventh::default()));
+    let latest = codec::decode(extensions).map(|(purgers, starts, Hash(_), hash, ms, fifth, seventh)| {
+        (purgers, starts, hash, ms, fifth, seventh)
+    });
+    earlier.chain(latest).find(|(purgers, vouched_starts, follows, lapses_ms, fifth, seventh): &Settings| {
         fifth.keep_feed_ms != Some(usual_keep_feed_ms())
-            && write_settings(purgers, vouched_starts, *follows, *lapses_ms, fifth)
+            && write_settings(purgers, vouched_starts, *follows, *lapses_ms, fifth, seventh)
                 .is_some_and(|bytes| bytes == extensions)
     })
 }
@@ -97,6 +110,7 @@ impl Serialize for Charter {
             recent,
             feeders,
             keep_feed_ms,
+            seventh,
             extensions,
         } = self;
         let numbers = u64::from(rules.0.wrapping_sub(1)) << u32::BITS | u64::from(*number);
@@ -109,8 +123,8 @@ impl Serialize for Charter {
                 feeders: feeders.clone(),
                 keep_feed_ms: Some(*keep_feed_ms).filter(|&ms| ms != usual_keep_feed_ms()),
             };
-            let settings =
-                write_settings(purgers, vouched_starts, *follows, *lapses_ms, &fifth).map(Bytes::from);
+            let settings = write_settings(purgers, vouched_starts, *follows, *lapses_ms, &fifth, seventh)
+                .map(Bytes::from);
             parts.serialize_element(&(operator_names, settings.as_ref().unwrap_or(extensions)))?;
         }
         parts.end()
@@ -144,7 +158,7 @@ impl<'de> Visitor<'de> for Parts {
         let has_settings = (RulesVersion::V3..=RulesVersion::NEWEST).contains(&rules);
         let settings = has_settings.then(|| read_settings(&extensions)).flatten();
         let extensions = if settings.is_some() { Bytes::new() } else { extensions };
-        let (purgers, vouched_starts, follows, lapses_ms, fifth) = settings.unwrap_or_default();
+        let (purgers, vouched_starts, follows, lapses_ms, fifth, seventh) = settings.unwrap_or_default();
         Ok(Charter {
             number,
             rules,
@@ -161,6 +175,7 @@ impl<'de> Visitor<'de> for Parts {
             recent: fifth.recent,
             feeders: fifth.feeders,
             keep_feed_ms: fifth.keep_feed_ms.unwrap_or(usual_keep_feed_ms()),
+            seventh,
             extensions,
         })
     }

@@ -2,6 +2,8 @@
 
 mod change;
 mod encoding;
+mod features;
+mod seventh;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -9,6 +11,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::change::{Change, Conflict, MAX_RECENT, Part, Recent};
+pub use self::features::Feature;
+pub use self::seventh::Seventh;
 use crate::{Bytes, ClusterId, Hash, Millis, ProcessId, PublicKey, Signable, Signature};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,9 +124,11 @@ impl RulesVersion {
     pub const V4: Self = Self(4);
     /// The release of format 6.
     pub const V5: Self = Self(5);
-    /// The releases from format 7 on.
+    /// The release of format 7.
     pub const V6: Self = Self(6);
-    pub const NEWEST: Self = Self::V6;
+    /// Release 0.4.0. Ask for a [`Feature`], and do not compare with this.
+    pub const V7: Self = Self(7);
+    pub const NEWEST: Self = Self::V7;
 
     pub fn check_known(self) -> Result<(), UnknownRules> {
         if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }
@@ -184,6 +190,9 @@ pub struct Charter {
     /// How long nodes keep the part of the feed that no feeder has archived.
     #[serde(default = "usual_keep_feed_ms")]
     pub keep_feed_ms: Millis,
+    /// Empty before [`RulesVersion::V7`].
+    #[serde(default, skip_serializing_if = "Seventh::is_empty")]
+    pub seventh: Seventh,
     /// Rules that this program does not know put their settings here, so that it can still check who signed
     /// such a charter before it stops on account of it.
     #[serde(skip)]
@@ -219,6 +228,7 @@ impl Charter {
             recent: Vec::new(),
             feeders: BTreeSet::new(),
             keep_feed_ms: usual_keep_feed_ms(),
+            seventh: Seventh::default(),
             extensions,
         }
     }

@@ -1,0 +1,36 @@
+//! The one place that says what is switched on.
+//!
+//! Until operators sign an upgrade, this release sends, signs and stores only what the one before can read, so that the two
+//! run side by side and a process can go back. Whatever it adds to that is a [`Feature`], and code asks [`Charter::has`].
+//!
+//! Processes learn of the signing at different moments. So ask before *making* a new kind of thing, and accept one whenever
+//! it arrives. Where copies must compute alike, the log's entry says which meaning it has.
+//!
+//! Code that serves only a cluster that has not signed yet has a comment that begins `UNTIL-SIGNED:`, and the next release
+//! deletes it. Code that replays old logs or opens old files stays, and has no such mark.
+
+use super::{Charter, RulesVersion};
+
+/// Something that the release before would misread or refuse. It is never encoded, so the order is free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// A charter may have [`Seventh`](super::Seventh) settings.
+    SeventhSettings,
+
+    /// Data folders are marked with this release's format, so that the one before refuses them.
+    NewestFormat,
+}
+
+impl RulesVersion {
+    pub fn has(self, _: Feature) -> bool {
+        // Every feature so far came with the same rules.
+        self >= Self::V7
+    }
+}
+
+impl Charter {
+    /// Whether the feature is on while this charter is in force.
+    pub fn has(&self, feature: Feature) -> bool {
+        self.rules.has(feature)
+    }
+}
