@@ -1,7 +1,7 @@
 """Every command is answered within 4 s, and the access log holds up only the writes that wait for it.
 
-Trigger: a router with --log-writes and a sound log file gets one DEL of 150,000 short keys, which is within
-the limits. Got: its thread answers no one for seconds, not even PING, and on a busy machine the DEL gets NOLOG.
+Trigger: a router with --log-writes and a sound log file gets 150,000 short keys at once, in DELs as large as
+the limits allow. Got: its thread answers no one for seconds, not even PING, and on a busy machine the DEL gets NOLOG.
 CONTROL=1 leaves --log-writes out.
 """
 
@@ -28,7 +28,7 @@ with Cluster(nodes=3, racks=3, ranges=2) as c:
 
     until(serves, 20, "the router serves")
     deleter, other, waits, done = c.conn(), c.conn(), [0.0], threading.Event()
-    request = enc("DEL", *(f"key:{number}" for number in range(150_000)))
+    request = b"".join(enc("DEL", *(f"{{{tag}}}:{number}" for number in range(5000))) for tag in range(30))
 
     def ping() -> None:
         while not done.wait(0.01):
@@ -40,7 +40,7 @@ with Cluster(nodes=3, racks=3, ranges=2) as c:
     pinger.start()
     began = now()
     deleter.socket.sendall(request)
-    reply, took = deleter.read(), now() - began
+    reply, took = {deleter.read() for _ in range(30)}, now() - began
     time.sleep(0.1)
     done.set()
     pinger.join()

@@ -2,7 +2,7 @@
 
 Trigger: a router with --log-writes logs to a pipe, whose reader pauses for 1.5 s: less than the 2 s after
 which the log counts as failed. Meanwhile a client sends one command with many keys (an MSET of 1,500 binary
-keys of 2,000 bytes; SHAPE=del deletes 100,000 short keys across tags).
+keys of 2,000 bytes; SHAPE=del deletes 5,000 keys of 1,500 bytes across tags).
 Expected: the command gets NOLOG, or each of its keys is in the log.
 Got: it takes effect, and the lines past 8 MiB are dropped.
 CONTROL=1 never pauses the reader.
@@ -35,7 +35,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
     conn = c.conn()
     until(lambda: conn("SET", "k", 1) == b"OK", 20, "the range serves")
     if os.environ.get("SHAPE") == "del":
-        keys, event = [b"{t%d}:account:%d" % (n // 1000, n) for n in range(100_000)], b'"deletes"'
+        keys, event = [b"{t%d}" % (n // 1000) + os.urandom(1500) for n in range(5000)], b'"deletes"'
         assert conn("SET", keys[-1], 1) == b"OK"
         command, has_run = enc("DEL", *keys), lambda: conn("GET", keys[-1]) is None
     else:

@@ -29,7 +29,7 @@ with Cluster(nodes=3, racks=3, ranges=2) as c:
 
     until(serves, 20, "the router serves")
     faults = []
-    for case, sizes in {"two": [1024, 300], "many": [512] * 8}.items():
+    for case, sizes in {"two": [1000, 300], "many": [512] * 8}.items():
         conn = c.conn()
         deletes = [("DEL", *(f"{case}:{n}:{k}" for k in range(size))) for n, size in enumerate(sizes)]
         for delete in deletes:

@@ -49,7 +49,9 @@ def test_redis_py(cluster: Cluster) -> None:
         pipeline.set(key, key * 20, get=True).get(key)
     assert pipeline.execute()[1::2] == [key * 20 for key in keys]
     assert list(client.scan_iter("py:many:*", count=500)) == keys
-    assert client.delete(*keys) == len(keys)
+    with pytest.raises(redis.ResponseError, match="too many keys"):
+        client.delete(*keys)
+    assert sum(client.delete(*keys[at : at + 1_000]) for at in range(0, len(keys), 1_000)) == len(keys)
 
 
 def test_redis_py_across_ranges(cluster: Cluster) -> None:
@@ -74,8 +76,10 @@ def test_redis_py_across_ranges(cluster: Cluster) -> None:
     with pytest.raises(redis.ResponseError, match="too many tags"):
         client.mset(dict.fromkeys(keys, 1))
     assert client.mset(dict.fromkeys(keys[1:], 1))
-    assert client.mget(keys) == [None, *[b"1"] * 1_000]
-    assert (client.exists(*keys[1:]), client.delete(*keys[1:]), client.exists(*keys)) == (1_000, 1_000, 0)
+    with pytest.raises(redis.ResponseError, match="too many tags"):
+        client.mget(keys)
+    assert client.mget(keys[:-1]) == [None, *[b"1"] * 999]
+    assert (client.exists(*keys[1:]), client.delete(*keys[1:]), client.exists(*keys[1:])) == (1_000, 1_000, 0)
 
 
 def test_redis_py_asyncio(cluster: Cluster) -> None:

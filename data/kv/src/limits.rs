@@ -33,6 +33,9 @@ pub(crate) const PIECE_BYTES: usize = 512 << 10;
 /// The most that a range's list of closed keys takes. Each share of a restore adds a few spans to it.
 pub(crate) const MAX_CLOSED_BYTES: usize = 1 << 20;
 
+/// What a client is told to do with a command that is too large to be atomic.
+const WAY_ROUND: &str = "Send several smaller ones. Reads still see one moment with SNAPSHOT CREATE and AT";
+
 // A log entry holds a command, its effects and its reply, and must fit in a message with room to spare.
 const _: () = assert!(MAX_COMMAND_BYTES + MAX_EFFECTS_BYTES + MAX_REPLY_BYTES < MAX_MESSAGE_BYTES);
 
@@ -206,7 +209,7 @@ pub fn command_keys(command: &Command) -> usize {
 pub fn check_key_count(keys: usize) -> Result<(), String> {
     if keys > MAX_COMMAND_KEYS {
         return Err(format!(
-            "too many keys: a command or transaction may name {MAX_COMMAND_KEYS}; send several smaller ones"
+            "too many keys: a command or transaction may name {MAX_COMMAND_KEYS}. {WAY_ROUND}"
         ));
     }
     Ok(())
@@ -216,7 +219,7 @@ pub fn check_tag_count(tags: usize) -> Result<(), String> {
     if tags > locks::MAX_TAGS {
         return Err(format!(
             "too many tags: {tags}, and a command or transaction may name {}. A key that does not begin with a {{tag}} \
-             counts as one. Send several smaller ones",
+             counts as one. {WAY_ROUND}",
             locks::MAX_TAGS
         ));
     }
@@ -346,7 +349,7 @@ pub(crate) fn check_key(key: &[u8]) -> Result<(), String> {
 
 #[inline]
 pub fn check_total(bytes: usize) -> Result<(), String> {
-    check_size("command", bytes, MAX_COMMAND_BYTES)
+    check_size("command", bytes, MAX_COMMAND_BYTES).map_err(|why| format!("{why}. {WAY_ROUND}"))
 }
 
 #[inline]

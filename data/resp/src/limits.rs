@@ -116,8 +116,6 @@ pub(crate) const MAX_CARRIED_BYTES: usize = 16 << 10;
 pub(crate) const MAX_BATCH_TAGS: usize = 512;
 /// Such a batch that is refused leaves again in this many parts. Each refusal may take 300 ms, so halving would be too slow.
 pub(crate) const DIVIDED_INTO: u16 = 8;
-/// An `MGET`, `EXISTS` or `DEL` across tags runs in parts if its keys add up to more. A transaction's steps name each key twice.
-pub(crate) const MAX_UNDIVIDED_KEY_BYTES: usize = 3 << 20;
 
 /// How far back in a batch a `GET` or `SET` looks for the last operation on its key.
 pub(crate) const FOLDED_WITHIN_COMMANDS: usize = 16;

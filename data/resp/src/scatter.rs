@@ -1,8 +1,7 @@
-//! The requests that run in parts, each of which goes to one tag:
+//! The reads that run in parts, each of which goes to one tag. Only these lose nothing by it:
 //!
 //! - `WATCH`, since each tag gives its own mark.
 //! - `MGET` and `EXISTS` of a snapshot, which is one moment however it is read.
-//! - An `MGET`, `EXISTS` or `DEL` that names too much for one transaction. It is not atomic.
 //!
 //! Each part has its own entry, and their results are joined in order. Only so many parts exist at a time, so one
 //! command with a great many keys takes many short turns.
@@ -10,7 +9,7 @@
 use std::vec;
 
 use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES, are_one_group, item_bytes};
-use countersign_types::command::{Command, Fault, Mark, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Fault, Mark, Op, Reply, Value};
 use countersign_types::encoded::Buffer;
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure};
@@ -25,7 +24,7 @@ enum Kind {
     Get,
     Watch,
     /// With a part for each key.
-    Count(fn(Bytes) -> Op),
+    Exists,
 }
 
 // All that is watched in one tag takes one mark.
@@ -48,21 +47,15 @@ pub(crate) struct Scatter {
 impl Scatter {
     /// Whether the operation can be divided, and has keys of several tags or more than one command may name.
     pub(crate) fn suits(op: &Op) -> bool {
-        let is_delete = matches!(op, Op::Write(write) if matches!(**write, Write::Delete { .. }));
-        (is_delete || matches!(op, Op::GetMany { .. } | Op::Exists { .. }))
+        matches!(op, Op::GetMany { .. } | Op::Exists { .. })
             && (op.key_count() > MAX_COMMAND_KEYS || !are_one_group(op.keys().map(|key| &key[..])))
     }
 
     pub(crate) fn new(op: Op) -> Self {
         let (keys, kind) = match op {
             Op::GetMany { keys } => (keys, Kind::Get),
-            Op::Exists { keys } => (keys, Kind::Count(|key| Op::Exists { keys: vec![key] })),
-            op => match op.into_write() {
-                Some(Write::Delete { keys }) => {
-                    (keys, Kind::Count(|key| Write::Delete { keys: vec![key] }.into()))
-                }
-                _ => unreachable!("nothing else suits"),
-            },
+            Op::Exists { keys } => (keys, Kind::Exists),
+            _ => unreachable!("nothing else suits"),
         };
         Self { keys: keys.into_iter(), kind }
     }
@@ -78,7 +71,7 @@ impl Scatter {
 
     pub(crate) fn next_part(&mut self) -> Option<(Part, Command)> {
         let (values, command) = match self.kind {
-            Kind::Count(op) => (0, Command::One(op(self.keys.next()?))),
+            Kind::Exists => (0, Command::One(Op::Exists { keys: vec![self.keys.next()?] })),
             _ if self.keys.len() == 0 => return None,
             Kind::Watch => (0, Command::Watch { keys: self.take_run() }),
             Kind::Get => match <[Bytes; 1]>::try_from(self.take_run()) {
@@ -111,7 +104,6 @@ pub(crate) struct Joined {
     total: i64,
     bytes: usize,
     pub(crate) marks: Vec<Mark>,
-    failure: Option<Failure>,
     /// As in an entry, for any of those parts.
     pub(crate) has_left: bool,
     pub(crate) is_advancing: bool,
@@ -120,15 +112,9 @@ pub(crate) struct Joined {
 impl Joined {
     /// Returns the request's reply, once that is known.
     #[inline]
-    pub(crate) fn add(
-        &mut self,
-        part: Part,
-        result: &Outcome,
-        protocol: Protocol,
-        writes: bool,
-    ) -> Option<Frame> {
+    pub(crate) fn add(&mut self, part: Part, result: &Outcome, protocol: Protocol) -> Option<Frame> {
         match result {
-            Ok(reply) if let Some(fault) = reply.fault().filter(|_| !writes) => return Some(fault.into()),
+            Ok(reply) if let Some(fault) = reply.fault() => return Some(fault.into()),
             Ok(reply) if part.values > 0 => {
                 if self.total == 0 {
                     self.text = Buffer::with_capacity(LARGE_REPLY_BYTES);
@@ -152,19 +138,9 @@ impl Joined {
                 self.total = self.total.saturating_add(count)
             }
             Ok(reply) if let Some(Reply::Mark(mark)) = reply.decode() => self.marks.push(mark),
-            Err(failure) if !writes => return Some(Frame::failure(failure, false)),
-            // It still waits for the parts that have begun, so as to tell whether anything was deleted.
-            _ => {
-                let new = result.clone().err().unwrap_or(Failure::Unknown);
-                self.failure = self.failure.take().filter(|_| new != Failure::Unknown).or(Some(new));
-            }
+            Ok(_) => return Some(Frame::failure(&Failure::Unknown, false)),
+            Err(failure) => return Some(Frame::failure(failure, false)),
         }
-        part.is_last.then(|| match &self.failure {
-            None if self.marks.is_empty() => Frame::Integer(self.total),
-            None => Frame::OK,
-            Some(failure) => {
-                Frame::failure(if self.total == 0 { failure } else { &Failure::Unknown }, writes)
-            }
-        })
+        part.is_last.then_some(if self.marks.is_empty() { Frame::Integer(self.total) } else { Frame::OK })
     }
 }

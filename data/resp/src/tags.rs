@@ -1,12 +1,10 @@
 //! Holds a command to the limits on how many keys and tags it may name.
 
 use countersign_kv::locks::MAX_TAGS;
-use countersign_kv::{check_key_count, check_tag_count, op_bytes};
+use countersign_kv::{check_key_count, check_tag_count};
 use countersign_types::command::{Command, Op};
 use countersign_types::keys::group;
 use foldhash::HashSet;
-
-use crate::limits::MAX_UNDIVIDED_KEY_BYTES;
 
 /// The keys of a command's operations and watches.
 pub(crate) fn named_keys(command: &Command) -> impl Iterator<Item = &[u8]> {
@@ -18,11 +16,6 @@ pub(crate) fn named_keys(command: &Command) -> impl Iterator<Item = &[u8]> {
 pub(crate) fn check_counts<'a>(count: usize, keys: impl Iterator<Item = &'a [u8]>) -> Result<(), String> {
     check_key_count(count)?;
     if count <= MAX_TAGS { Ok(()) } else { check_tag_count(HashSet::from_iter(keys.map(group)).len()) }
-}
-
-/// Whether an operation that only names keys is sure to fit in a transaction.
-pub(crate) fn fits(op: &Op) -> bool {
-    check_op_counts(op).is_ok() && op_bytes(op) <= MAX_UNDIVIDED_KEY_BYTES
 }
 
 pub(crate) fn check_op_counts(op: &Op) -> Result<(), String> {

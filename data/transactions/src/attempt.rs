@@ -311,7 +311,7 @@ impl Attempt {
                 Told::NoRepeat => return self.fail(Failure::TagFull, agenda),
                 Told::Refused(_) => {
                     let reason = format!(
-                        "the transaction would write more than {MAX_COMMAND_BYTES} bytes, so nothing was done"
+                        "the transaction would write more than {MAX_COMMAND_BYTES} bytes, so nothing was done; send several smaller ones"
                     );
                     return self.fail(Failure::Invalid(reason), agenda);
                 }

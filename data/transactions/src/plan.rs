@@ -179,8 +179,8 @@ impl Plan {
         let has_rows = !given.is_empty();
         given.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
         let command = step(&self.home, Ask::Decide(Decide { name, given, ..self.decide.clone() }));
-        kv::check(&command)
-            .map(|()| command)
-            .map_err(|why| if has_rows { why + ", counting the values that it reads" } else { why })
+        kv::check(&command).map(|()| command).map_err(|why| {
+            if has_rows { format!("counting the values that it reads, the {why}") } else { why }
+        })
     }
 }

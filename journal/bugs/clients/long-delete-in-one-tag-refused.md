@@ -12,4 +12,4 @@
 
 The manual also said, with no condition, that commands are strictly serializable. That sentence now names the limits, as its table of commands always did.
 
-**Test.** `too_many_keys_of_one_tag_run_in_parts_but_are_refused_in_a_transaction`, which failed without the fix, and had asserted the refusal before. The script has this file's name.
+**Later reversed.** All such commands are now [refused](../../decisions/atomic-or-refused.md), and this bug's test and script went with the code.

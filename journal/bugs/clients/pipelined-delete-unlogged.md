@@ -8,6 +8,6 @@
 
 **Fix.** The lines also stay while a delete that is still being divided waits for them.
 
-**Test.** `a_delete_that_has_no_room_for_its_first_part_still_logs_every_key`.
+**Test.** `pipelined_deletes_of_many_tags_log_every_key`.
 
 **Cost.** None.

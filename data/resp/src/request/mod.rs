@@ -17,15 +17,11 @@ use crate::glob::Glob;
 use crate::info::Info;
 use crate::limits::{INFO_BYTES, MAX_QUOTED_BYTES};
 use crate::parser::Arguments;
-use crate::scatter::Scatter;
-use crate::tags;
 pub(crate) use table::CommandId;
 
 #[derive(Debug)]
 pub(crate) enum Request {
     Op(Op),
-    /// An operation that names too much for one transaction, and [runs in parts](crate::scatter).
-    InParts(Op),
     Range {
         span: Span,
         limit: u64,
@@ -122,10 +118,7 @@ impl Request {
             if let Request::Op(op) = request.without_snapshot() {
                 countersign_kv::check_op(op).map_err(Mistake::refusal)?;
             }
-            Ok(match request {
-                Request::Op(op) if Scatter::suits(&op) && !tags::fits(&op) => Request::InParts(op),
-                request => request,
-            })
+            Ok(request)
         });
         checked.unwrap_or_else(|mistake| match mistake {
             Mistake::WhenRun(error) => Request::Constant(Frame::Error(error)),
@@ -134,14 +127,12 @@ impl Request {
     }
 
     /// A listing over many groups has no one lane to keep it in order, and what follows a `WATCH` needs its marks.
-    /// A snapshot holds all that was sent before it, and nothing that was sent after. A delete in parts may fail in one
-    /// tag after it has succeeded in another, and no later write to that tag may run before it is sent again.
+    /// A snapshot holds all that was sent before it, and nothing that was sent after.
     pub(crate) fn runs_alone(&self) -> bool {
         match self.without_snapshot() {
             Request::Range { span, .. } => span.only_tag().is_none(),
             Request::Info(sections) => Info::asks_for_keys(sections),
             Request::Purge(_) => true,
-            Request::InParts(op) => op.writes(),
             Request::Scan { .. } | Request::CountKeys | Request::Watch(_) | Request::Snapshots(_) => true,
             _ => false,
         }

@@ -4,7 +4,6 @@ use countersign_types::command::Reply;
 use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
-use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, Protocol, TRY_AGAIN};
 use crate::job::Task;
 use crate::lanes::{Entry, State};
@@ -44,9 +43,7 @@ impl Session {
         let own =
             late.job.as_mut().and_then(|job| job.task.when_late(has_left, is_advancing, &service.cursors));
         let frame = own.unwrap_or_else(|| match late.part {
-            Some(_) if is_advancing => {
-                Frame::error(if late.writes() { "UNKNOWN" } else { TRY_AGAIN }, TOO_LONG)
-            }
+            Some(_) if is_advancing => Frame::error(TRY_AGAIN, TOO_LONG),
             _ if has_left => Frame::failure(&Failure::Unknown, late.writes()),
             // Even a sound log has yet to take the line of a write that has only just started.
             _ if awaits_log && self.logging.is_stalled(now_ms) => Frame::unlogged(),
@@ -77,11 +74,6 @@ impl Session {
             is_late(it) || (is_next_late && is_snapshot(it)) || self.holds_up_too_much(it, now_ms)
         }) && (!is_flowing
             || self.lanes.unanswered().any(|entry| entry.writes() && is_late(entry))
-            || self
-                .parts
-                .scattering
-                .as_ref()
-                .is_some_and(|it| it.writes && it.arrived_ms + ANSWER_WITHIN_MS <= now_ms)
             || is_next_late)
     }
 
@@ -115,18 +107,12 @@ impl Session {
                 _ => State::Done(Frame::Overloaded),
             };
         }
-        if self.parts.scattering.is_some()
-            && matches!(state, State::Settled(Err(_)))
-            && self.is_oldest_scattering()
-        {
-            self.stop_scattering();
-        }
         let entry = &self.lanes[oldest];
         let frame = match (state, entry.part) {
             (State::Settled(result), Some(part)) => {
                 self.parts.joined.has_left |= entry.has_left;
                 self.parts.joined.is_advancing |= entry.is_advancing;
-                let Some(frame) = self.parts.joined.add(part, &result, entry.protocol, entry.writes()) else {
+                let Some(frame) = self.parts.joined.add(part, &result, entry.protocol) else {
                     return self.pass();
                 };
                 if frame == Frame::OK {
@@ -170,12 +156,6 @@ impl Session {
             self.pace.note_failure(entry.arrived_ms, service.now_ms);
             if writes {
                 self.fail_with_dependents(number, cause);
-            }
-        }
-        if writes && !is_whole {
-            let lanes = std::mem::take(&mut self.parts.written_lanes);
-            if frame.cause().is_some() {
-                self.order.dependencies.fail(number, Tags::Lanes(&lanes), Cause::Other);
             }
         }
         let frame = self.transaction.note_reply(number, frame);

@@ -15,7 +15,7 @@ use super::{Session, Waiting, lanes_of};
 use crate::dependencies::{Cause, Tags};
 use crate::frame::{Frame, OVERLOADED};
 use crate::lanes::{Entry, State};
-use crate::limits::{MAX_UNAUTHENTICATED_BYTES, MAX_UNDIVIDED_KEY_BYTES};
+use crate::limits::MAX_UNAUTHENTICATED_BYTES;
 use crate::parser::{Arguments, ParseError};
 use crate::request::{CommandId, Request};
 use crate::scatter::Part;
@@ -207,8 +207,7 @@ impl Session {
                 self.push_command(service, entry(None), EncodedCommand::plain(key, value), value.is_some());
             }
             (Some(CommandId::MGET), Some(count @ 1..=MAX_TAGS))
-                if words.size_bytes() <= MAX_UNDIVIDED_KEY_BYTES
-                    && words.clone().all(|key| allows(key, false)) =>
+                if words.clone().all(|key| allows(key, false)) =>
             {
                 let command = match words.clone().next() {
                     Some(key) if count == 1 => EncodedCommand::plain(key, None),

@@ -156,7 +156,6 @@ impl Session {
                 None => self.lanes.release(number),
             }
         }
-        self.parts.scattering.iter_mut().for_each(|it| it.unlogged = awaited);
         self.advance(service);
         true
     }
@@ -177,12 +176,7 @@ impl Session {
             self.logging.has_moved |= !is_before(number, oldest);
             self.lanes.release(number);
         }
-        // A request whose parts wait for room has no entry yet.
-        let awaited = [
-            self.logging.held.back().map(|it| it.1),
-            self.parts.scattering.as_ref().and_then(|it| it.unlogged),
-        ];
-        self.logging.lines.take_if(|_| !awaited.contains(&Some(Awaited::Lots)));
+        self.logging.lines.take_if(|_| self.logging.held.back().is_none_or(|it| it.1 != Awaited::Lots));
         self.logging.is_behind =
             self.logging.lines.is_some() || (!self.logging.held.is_empty() && service.access.is_behind());
         if self.logging.is_behind {

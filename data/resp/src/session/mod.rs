@@ -346,18 +346,8 @@ impl Session {
                     self.fail_at_start(admission, tags, Cause::Other);
                 }
             }
-            Start::Scatter(scatter, writes) => {
-                let unlogged = self.starting.unlogged;
-                let scattering = Scattering {
-                    scatter,
-                    name,
-                    arrived_ms,
-                    snapshot,
-                    writes,
-                    unlogged,
-                    bytes,
-                    is_revoked: false,
-                };
+            Start::Scatter(scatter) => {
+                let scattering = Scattering { scatter, name, arrived_ms, snapshot, bytes, is_revoked: false };
                 self.begin_scattering(service, entry, scattering);
             }
             Start::Send(command, task, writes) => {

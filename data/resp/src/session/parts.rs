@@ -4,8 +4,7 @@ use countersign_types::Millis;
 use countersign_types::snapshot::SnapshotId;
 
 use super::{Admission, Session, encode, lane_of};
-use crate::access::Awaited;
-use crate::dependencies::{Cause, Tags};
+use crate::dependencies::Tags;
 use crate::frame::Frame;
 use crate::lanes::Entry;
 use crate::limits::MAX_PARTS;
@@ -17,8 +16,6 @@ use crate::service::Service;
 pub(super) struct Parts {
     pub(super) scattering: Option<Box<Scattering>>,
     pub(super) joined: Joined,
-    /// The lanes of the delete that is under way, which fails in all of them if it fails in one.
-    pub(super) written_lanes: Vec<u32>,
 }
 
 /// The last request, while some of its parts have no entry yet.
@@ -28,30 +25,19 @@ pub(super) struct Scattering {
     pub(super) name: Option<CommandId>,
     pub(super) arrived_ms: Millis,
     pub(super) snapshot: Option<SnapshotId>,
-    pub(super) writes: bool,
-    pub(super) unlogged: Option<Awaited>,
     pub(super) bytes: usize,
     pub(super) is_revoked: bool,
 }
 
 impl Session {
-    /// A delete is refused whole, since one that ran in part would get `UNKNOWN`.
     pub(super) fn begin_scattering(&mut self, service: &mut Service, entry: Entry, scattering: Scattering) {
-        let (admission, writes) = (self.starting.admission, scattering.writes);
-        let keys =
-            if writes || self.order.dependencies.has_failures() { scattering.scatter.keys() } else { &[] };
+        let admission = self.starting.admission;
+        let keys = if self.order.dependencies.has_failures() { scattering.scatter.keys() } else { &[] };
         let lanes: Vec<_> = keys.iter().map(|key| lane_of(service, key)).collect();
-        let is_stopped = self.order.dependencies.stops(Tags::Lanes(&lanes), writes).is_some();
+        let is_stopped = self.order.dependencies.stops(Tags::Lanes(&lanes), false).is_some();
         if admission == Admission::Refuse || is_stopped {
             let frame = if admission == Admission::Refuse { Frame::Overloaded } else { Frame::Stopped };
-            self.push_done(service, entry, frame);
-            if writes {
-                self.fail_at_start(admission, Tags::Lanes(&lanes), Cause::Other);
-            }
-            return;
-        }
-        if writes {
-            self.parts.written_lanes = lanes;
+            return self.push_done(service, entry, frame);
         }
         self.held.pending_bytes += scattering.bytes;
         self.parts.scattering = Some(Box::new(scattering));
@@ -62,13 +48,11 @@ impl Session {
     pub(super) fn scatter(&mut self, service: &Service) {
         while self.parts.scattering.is_some()
             && self.lanes.unanswered().len() < MAX_PARTS
-            && let Some(Scattering {
-                scatter, name, arrived_ms, snapshot, writes, unlogged, is_revoked, ..
-            }) = self.parts.scattering.as_deref_mut()
+            && let Some(Scattering { scatter, name, arrived_ms, snapshot, is_revoked, .. }) =
+                self.parts.scattering.as_deref_mut()
             && let Some((part, command)) = scatter.next_part()
         {
-            let ((lane, command), writes, unlogged) =
-                (encode(service, command, *snapshot), *writes, *unlogged);
+            let (lane, command) = encode(service, command, *snapshot);
             let (name, arrived_ms, protocol) = (*name, *arrived_ms, self.login.protocol);
             let entry = Entry {
                 name,
@@ -79,12 +63,8 @@ impl Session {
                 is_revoked: *is_revoked,
                 ..Entry::default()
             };
-            if writes {
-                self.push_write(entry, command, unlogged);
-            } else {
-                self.push_in_lane(entry, command, false);
-            }
-            if let Some(cause) = self.order.dependencies.stops(Tags::Lanes(&[lane]), writes) {
+            self.push_in_lane(entry, command, false);
+            if let Some(cause) = self.order.dependencies.stops(Tags::Lanes(&[lane]), false) {
                 self.fail_with_dependents(self.lanes.next_number().wrapping_sub(1), cause);
             }
             if part.is_last {

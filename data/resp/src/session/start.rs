@@ -21,11 +21,11 @@ use crate::tags::{check_counts, check_op_counts, named_keys};
 use crate::transaction::{Execution, discarded_for};
 use crate::user::Denial;
 
-/// Each that goes to the cluster says whether it writes.
 pub(super) enum Start {
     Done(Frame),
+    /// With whether it writes.
     Send(Command, Task, bool),
-    Scatter(Scatter, bool),
+    Scatter(Scatter),
 }
 
 impl Session {
@@ -33,7 +33,7 @@ impl Session {
         self.check_login(service);
         let would_cache = std::mem::take(&mut self.login.would_cache);
         let start = match request {
-            Request::Op(_) | Request::InParts(_) | Request::At(..) if would_cache => Err(no_caching()),
+            Request::Op(_) | Request::At(..) if would_cache => Err(no_caching()),
             request => self.try_start(service, request),
         };
         if would_cache {
@@ -87,7 +87,7 @@ impl Session {
             Request::Op(op) if self.starting.snapshot.is_none() || !Scatter::suits(&op) => {
                 self.start_op(service, op)
             }
-            Request::Op(op) | Request::InParts(op) => self.start_in_parts(service, op),
+            Request::Op(op) => self.start_in_parts(service, op),
             Request::Range { span, limit, reverse } => self.start_range(service, span, limit, reverse),
             Request::At(id, read) => {
                 self.starting.snapshot = Some(id);
@@ -136,7 +136,7 @@ impl Session {
     fn start_in_transaction(&mut self, service: &mut Service, request: Request) -> Result<Start, Frame> {
         self.login.user()?;
         match request {
-            Request::Op(op) | Request::InParts(op) => {
+            Request::Op(op) => {
                 let op = self.allow(service, |user| user.authorize(op))?;
                 self.transaction.queue_op(op).map(Start::Done)
             }
@@ -178,9 +178,7 @@ impl Session {
 
     fn start_in_parts(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
         let op = self.allow(service, |user| user.authorize(op))?;
-        self.note_writes(service, slice::from_ref(&op), &[])?;
-        let writes = op.writes();
-        Ok(Start::Scatter(Scatter::new(op), writes))
+        Ok(Start::Scatter(Scatter::new(op)))
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
@@ -190,7 +188,7 @@ impl Session {
         }
         let keys = self.transaction.watch(keys)?;
         check_counts(keys.len(), keys.iter().map(|key| &key[..])).map_err(past_limit)?;
-        Ok(if keys.is_empty() { Start::Done(Frame::OK) } else { Start::Scatter(Scatter::watch(keys), false) })
+        Ok(if keys.is_empty() { Start::Done(Frame::OK) } else { Start::Scatter(Scatter::watch(keys)) })
     }
 
     fn start_range(

@@ -12,7 +12,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::world::{World, most_tags};
+use crate::world::{AT, World, most_tags};
 
 fn commands_for(world: &mut World, script: &str) -> usize {
     let before = world.cluster.commands_run;
@@ -25,9 +25,12 @@ fn payments(count: usize) -> String {
 }
 
 #[test]
-fn a_thousand_tags_are_one_command_and_more_are_refused_or_run_in_parts() {
+fn a_thousand_tags_are_one_command_and_more_are_refused() {
     let (mut world, most) = (World::new(), most_tags());
     let (pairs, steps) = (most.replace(' ', " v "), most.replace(' ', " DEL "));
+    let long = most.replace('t', &"t".repeat(MAX_KEY_BYTES - 3));
+    let refusal = "-ERR too many tags: 1001, and a command or transaction may name 1000. A key that does not begin with a \
+                   {tag} counts as one. Send several smaller ones. Reads still see one moment with SNAPSHOT CREATE and AT";
     for (script, commands) in [
         (format!("MSET t0{pairs} v => +OK"), 1),
         (format!("EXISTS t0{most} => :1001"), 1),
@@ -36,10 +39,17 @@ fn a_thousand_tags_are_one_command_and_more_are_refused_or_run_in_parts() {
         (format!("ATOMIC DEL more{steps} => -ERR too many tags..."), 0),
         (format!("ONCE id DEL more{most} => -ERR too many tags..."), 0),
         (format!("MULTI; DEL more; DEL{most}; EXEC => +OK +QUEUED +QUEUED -EXECABORT..."), 0),
-        (format!("MGET more{most} => *1001 $-1 $1 v..."), 1_001),
-        (format!("EXISTS more{most} => :1000"), 1_001),
-        (format!("DEL more{most} => :1000"), 1_001),
-        (format!("DEL{} => :0", most.replace('t', &"t".repeat(MAX_KEY_BYTES - 3))), 1_000),
+        (format!("MGET more{most} => {refusal}"), 0),
+        (format!("EXISTS more{most} => {refusal}"), 0),
+        (format!("DEL more{most} => {refusal}"), 0),
+        (format!("UNLINK more{most} => {refusal}"), 0),
+        (format!("MULTI; MGET more{most}; EXEC => +OK +QUEUED -EXECABORT..."), 0),
+        ("SNAPSHOT CREATE => $32...".into(), 0),
+        (format!("{AT} MGET more{most} => *1001 $-1 $1 v..."), 1_001),
+        (format!("{AT} EXISTS more{most} => :1000"), 1_001),
+        (format!("MGET{long} => *1000 $-1..."), 1),
+        (format!("EXISTS{long} => :0"), 1),
+        (format!("DEL{long} => :0"), 1),
     ] {
         assert_eq!(commands_for(&mut world, &script), commands, "{script:.30}");
     }

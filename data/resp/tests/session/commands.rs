@@ -102,20 +102,20 @@ fn oversized_keys_and_values_are_refused_and_the_connection_lives() {
 }
 
 #[test]
-fn too_many_keys_of_one_tag_run_in_parts_but_are_refused_in_a_transaction() {
+fn too_many_keys_are_refused_whatever_their_tags() {
     let words = |count, word: fn(usize) -> String| (0..count).map(word).collect::<Vec<_>>().join(" ");
     let most = words(MAX_COMMAND_KEYS, |number| format!("{{a}}{number}"));
     let half = words(MAX_COMMAND_KEYS / 2 + 1, |number| format!("{{a}}{number}"));
-    let refusal = "-ERR too many keys: a command or transaction may name 5000; send several smaller ones";
+    let refusal = "-ERR too many keys: a command or transaction may name 5000. Send several smaller ones. \
+                   Reads still see one moment with SNAPSHOT CREATE and AT";
     World::new().script(&format!(
         "MSET {pairs} => +OK
-         EXISTS {most} {{a}}x => :5000
+         EXISTS {most} {{a}}x; MGET {most} {{a}}x; DEL {most} {{a}}x => {refusal} {refusal} {refusal}
          MULTI; DEL {most} {{a}}x; EXEC => +OK {refusal} -EXECABORT...
          MULTI; DEL {half}; DEL {half}; EXEC => +OK +QUEUED {refusal} -EXECABORT...
          WATCH {{a}}x; MULTI; DEL {most}; EXEC => +OK +OK {refusal} -EXECABORT...
-         EXISTS {most} other => :5000
-         GET {{a}}x; EXISTS {half}; DEL {half}; DEL {most} => $-1 :2501 :2501 :2499
-         MSET {pairs}; DEL {most} {{a}}x; EXISTS {most} => +OK :5000 :0",
+         EXISTS {most} other; DEL {most} other => {refusal} {refusal}
+         GET {{a}}x; EXISTS {half}; DEL {half}; DEL {most} => $-1 :2501 :2501 :2499",
         pairs = words(MAX_COMMAND_KEYS, |number| format!("{{a}}{number} v"))
     ));
 }

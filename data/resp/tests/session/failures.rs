@@ -5,7 +5,7 @@ use countersign_types::Failure;
 use countersign_types::command::{Fault, Lack, Reply, Value};
 use countersign_types::keys::MAX_VALUE_BYTES;
 
-use crate::world::{World, most_tags};
+use crate::world::World;
 
 fn purger() -> World {
     let mut world = World::new();
@@ -157,36 +157,19 @@ fn writes_behind_an_unfinished_purge_fail() {
 
 #[test]
 fn a_delete_across_tags_that_fails_in_one_is_overtaken_in_none() {
-    for more in [String::new(), most_tags()] {
-        let mut world = World::new();
-        world.send(&format!("DEL b a{more}; SET a x; INCR c"));
-        let b = world.run_all_but("b");
-        world.fail(b, Failure::Unavailable);
-        assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER :1");
-        world.script("GET a; DEL a b; SET a x => $-1 :0 +OK");
-    }
-}
-
-#[test]
-fn a_delete_in_parts_stops_later_writes_until_its_own_reply_has_left() {
     let mut world = World::new();
-    world.send(&format!("INCR c; DEL a b{}", most_tags()));
-    let other = world.take_only_command();
-    world.complete(other);
-    let (a, b) = (world.poll_command().unwrap(), world.run_all_but("b"));
-    world.fail(a, Failure::Unavailable);
-    assert_replies(&mut world, ":1");
-    world.send("SET a x");
-    world.run_commands();
-    world.complete(b);
-    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER");
+    world.send("DEL b a; SET a x; INCR c");
+    let b = world.run_all_but("b");
+    world.fail(b, Failure::Unavailable);
+    assert_replies(&mut world, "-TRYAGAINLATER -TRYAGAINLATER :1");
+    world.script("GET a; DEL a b; SET a x => $-1 :0 +OK");
 }
 
 /// A delete's later keys get their entries only as its first ones are answered.
 #[test]
 fn a_long_delete_fails_with_a_write_that_fails_before_it_has_reached_that_tag() {
     let mut world = World::new();
-    let keys: String = (0..2_000).map(|at| format!(" k{at}")).collect();
+    let keys: String = (0..999).map(|at| format!(" k{at}")).collect();
     world.send(&format!("SET last 1; DEL{keys} last; SET k0 1"));
     let first = world.poll_command().unwrap();
     world.fail(first, Failure::Unavailable);

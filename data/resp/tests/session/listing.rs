@@ -128,9 +128,11 @@ fn every_long_command_names_the_true_cause() {
     let (cursor, keys) = scanned(&world.call_slowly("SCAN 0", 1_000));
     assert_eq!(keys, ["a"]);
     world.script(&format!("SCAN {cursor} => *2 $1 0 *1 $1 z"));
-    for (command, kind) in [("MGET", "-TRYAGAINLATER"), ("EXISTS", "-TRYAGAINLATER"), ("DEL", "-UNKNOWN")] {
-        let reply = world.call_slowly(&format!("{command} 1 {}", crate::world::most_tags()), 1_000);
-        assert!(reply.starts_with(kind) && reply.ends_with("name fewer at once"), "{reply}");
+    world.call("SNAPSHOT CREATE");
+    for command in ["MGET", "EXISTS"] {
+        let reply = world
+            .call_slowly(&format!("{} {command} 1 {}", crate::world::AT, crate::world::most_tags()), 1_000);
+        assert!(reply.starts_with("-TRYAGAINLATER") && reply.ends_with("name fewer at once"), "{reply}");
     }
     let replies = world.call_slowly("RANGE a ~; GET a", 1_000);
     assert!(

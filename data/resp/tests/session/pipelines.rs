@@ -8,7 +8,7 @@ use countersign_types::keys::MAX_VALUE_BYTES;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::world::{World, most_tags};
+use crate::world::{AT, World};
 
 #[test]
 fn groups_run_side_by_side_and_replies_keep_their_order() {
@@ -100,14 +100,15 @@ fn every_set_of_one_key_leaves() {
 }
 
 #[test]
-fn a_command_with_very_many_groups_runs_a_part_at_a_time_and_is_not_overtaken() {
+fn a_command_with_very_many_groups_runs_a_part_at_a_time() {
     let mut world = World::new();
     let keys: String = (0..20_000).map(|at| format!(" k{at}")).collect();
     world.script("SET k19999 old => +OK");
-    world.send(&format!("DEL{keys}; SET k19999 new; MGET{keys}"));
+    world.call("SNAPSHOT CREATE");
+    world.send(&format!("{AT} EXISTS{keys}; SET k19999 new; {AT} MGET{keys}"));
     assert!(world.session.buffered_bytes() < 3 << 20);
     world.run_commands();
-    assert_eq!(world.take_output(), format!(":1 +OK *20000 {}$3 new", "$-1 ".repeat(19_999)));
+    assert_eq!(world.take_output(), format!(":1 +OK *20000 {}$3 old", "$-1 ".repeat(19_999)));
 }
 
 #[test]
@@ -240,18 +241,6 @@ fn only_writes_that_were_sent_are_unknown() {
     world.run_commands();
     assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAINLATER", "-TRYAGAINLATER", ":1"]);
     world.script("GET a => $-1");
-}
-
-#[test]
-fn a_delete_in_parts_that_half_happened_is_unknown() {
-    for (setup, expected) in [("SET a 1", "-UNKNOWN"), ("DEL a", "-TRYAGAINLATER")] {
-        let mut world = World::new();
-        world.call(setup);
-        world.send(&format!("DEL a b{}", most_tags()));
-        let b = world.run_all_but("b");
-        world.fail(b, Failure::Unavailable);
-        assert_eq!(world.take_first_words(), [expected]);
-    }
 }
 
 #[test]
@@ -398,13 +387,12 @@ fn reads_allocate_nothing_once_a_thread_has_its_buffers() {
 
 #[test]
 fn a_command_of_many_parts_gives_one_reply_when_one_fails_or_time_runs_out() {
-    for (request, count, late) in
-        [("MGET", 1_001, "-TRYAGAINLATER"), ("MGET", 3_000, "-TRYAGAINLATER"), ("DEL", 3_000, "-UNKNOWN")]
-    {
+    for (request, count) in [("MGET", 1_001), ("MGET", 3_000), ("EXISTS", 3_000)] {
         let keys: String = (0..count).map(|at| format!(" k{at}")).collect();
         for is_late in [false, true] {
             let mut world = World::new();
-            world.send(&format!("{request}{keys}"));
+            world.call("SNAPSHOT CREATE");
+            world.send(&format!("{AT} {request}{keys}"));
             let mut commands = world.take_commands();
             let second = commands.remove(1);
             commands.into_iter().for_each(|command| world.complete(command));
@@ -414,7 +402,7 @@ fn a_command_of_many_parts_gives_one_reply_when_one_fails_or_time_runs_out() {
             world.send("INCR other");
             world.fail(second, Failure::Unavailable);
             world.run_commands();
-            assert_eq!(world.take_first_words(), [if is_late { late } else { "-TRYAGAINLATER" }, ":1"]);
+            assert_eq!(world.take_first_words(), ["-TRYAGAINLATER", ":1"]);
             assert!(world.session.is_idle() && world.session.buffered_bytes() == 0);
         }
     }

@@ -52,7 +52,7 @@ fn no_write_overtakes_one_that_found_no_room_or_a_dispute() {
             ("DEL {a}9", word),
             ("ONCE id DEL {a}9", word),
             ("DEL b {a}1", word),
-            (&format!("DEL {{a}}1{}", most_tags()), "-TRYAGAINLATER"),
+            (&format!("DEL {{a}}1{}", most_tags().replace(" t0", "")), word),
             ("DELRANGE {a}1 {a}2", "-TRYAGAINLATER"),
             ("INCR b", ":1"),
         ] {

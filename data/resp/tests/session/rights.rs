@@ -16,7 +16,7 @@ fn only(prefixes: &[&str]) -> Vec<User> {
 
 #[test]
 fn no_command_leaves_once_its_user_has_lost_the_right_to_it() {
-    let in_parts = format!("EXISTS{}", " {a}k".repeat(6_000) + " {b}k");
+    let in_parts = format!("{} EXISTS{}", crate::world::AT, " {a}k".repeat(6_000) + " {b}k");
     for queued in [
         "GET {a}k",
         "SET {a}k 1; GET {a}k",

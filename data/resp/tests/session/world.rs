@@ -21,6 +21,9 @@ use countersign_types::{Bytes, Failure, Hash, Millis, Span};
 /// Where the imitation's ranges begin. Each is its own group, as in a real cluster.
 const RANGE_STARTS: [&str; 6] = ["", "b", "k3", "k30", "{a}", "{b}"];
 
+/// Reads the first snapshot that is created.
+pub const AT: &str = "AT 00000000000000000000000000000001";
+
 pub struct Cluster {
     store: MemoryStore,
     marks: Marks,
