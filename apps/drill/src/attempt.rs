@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use countersign_chain::check_notice;
+use countersign_testkit::stood_still_since;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Millis, ProcessId};
@@ -77,10 +78,11 @@ impl Rig<'_> {
         let Some(alert) = self.alerts()?.into_iter().find(is_new) else {
             return self.idle(ALERTS_EVERY).map(|()| None);
         };
+        let stood_still_ms = millis(stood_still_since(watch.since));
         let after_ms = millis(watch.since.elapsed());
         let evidence = check_notice(self.view.ledger.lineage(), &alert.evidence).ok();
         let Alert { kind, culprit, detail, .. } = alert;
-        Ok(Some(Reported { after_ms, kind, culprit, detail, evidence }))
+        Ok(Some(Reported { after_ms, stood_still_ms, kind, culprit, detail, evidence }))
     }
 
     /// Waits for the alert, and then asks `took_effect`.
@@ -106,7 +108,9 @@ impl Rig<'_> {
         let what = what.to_string();
         let fault = match &reported {
             None => Some("was not reported"),
-            Some(alert) if alert.after_ms > millis(REPORTED_WITHIN) => Some("was reported late"),
+            Some(alert) if alert.after_ms > millis(REPORTED_WITHIN) + alert.stood_still_ms => {
+                Some("was reported late")
+            }
             Some(alert) if alert.evidence.is_none() => Some("was reported with false evidence"),
             Some(_) => None,
         };

@@ -34,6 +34,8 @@ pub struct Attempt {
 #[derive(Serialize)]
 pub struct Reported {
     pub after_ms: Millis,
+    /// The part of that in which the machine had no core or no disk for anyone. It does not make a report late.
+    pub stood_still_ms: Millis,
     pub kind: Kind,
     pub culprit: Option<String>,
     pub detail: String,

@@ -225,7 +225,7 @@ impl Rig<'_> {
         loop {
             self.turn()?;
             let found = find(self)?;
-            if found.is_some() || start.elapsed() >= time {
+            if found.is_some() || countersign_testkit::ran_since(start) >= time {
                 return Ok(found);
             }
         }

@@ -605,13 +605,19 @@ fn a_key_is_shared_only_if_its_first_host_is_heard_again_after_a_second_has_used
 #[test]
 fn a_wake_that_comes_within_a_turn_ends_the_next_wait() {
     const TURNS: u32 = 1_000;
+    let sleeps = || -> u32 {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse().unwrap()
+    };
     let Process { mut network, mut seen } = Cluster::new().start(ROUTER);
-    let began = Instant::now();
+    let before = sleeps();
     for _ in 0..TURNS {
         network.waker().wake().unwrap();
         network.receive_more(&mut seen, &mut |_, _| {});
         network.receive(&mut seen, Duration::MAX, &mut |_, _| {});
     }
     // Each wait would otherwise last until the next tick.
-    assert!(began.elapsed() < TURNS * Duration::from_millis(countersign_types::machine::TICK_MS) / 2);
+    let slept = sleeps() - before;
+    assert!(slept < TURNS / 2, "it slept {slept} times");
 }

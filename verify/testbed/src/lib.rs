@@ -3,6 +3,8 @@
 //! The entries are real, signatures included, and go through a [`PendingBlock`](countersign_rules::PendingBlock). Only the agreement among
 //! approvers and the copying of data are left out. Helpers that return no `Result` panic on a refusal.
 
+pub mod volley;
+
 use std::collections::BTreeMap;
 
 use countersign_types::beacon::Share;

@@ -10,7 +10,7 @@ use countersign_history::{ABSENT, Outcome, Read, Register, Write};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::{Client, Cluster, PATIENCE, Reply, Routers, eventually};
+use crate::{Client, Cluster, PATIENCE, Reply, Routers, eventually, ran_since, stood_still_since};
 
 /// This many keys get a fifth of all operations, so that operations on one key overlap.
 const HOT_KEYS: usize = 4;
@@ -19,6 +19,8 @@ const TRACED_KEY_EVERY: usize = 16;
 const TRACED_EVENTS: u64 = 2000;
 const PORCUPINE_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PROBLEMS_KEPT: usize = 20;
+/// A router gives up on a request after 4 s. With this much of that lost, it had less than a failover may take.
+const FATAL_STANDSTILL: Duration = Duration::from_secs(2);
 
 /// The `index`th of `count` keys that lie evenly over the ranges that `dev` starts with.
 pub fn spread_key(index: usize, count: usize, name: &str) -> String {
@@ -57,10 +59,19 @@ pub struct Counts {
     pub refused: u64,
     /// Writes that may have happened.
     pub unknown: u64,
-    /// The longest wait for a reply.
+    /// Of those two, the ones during which the machine itself stood still for half of a request's time.
+    pub starved: u64,
+    /// The longest wait for a reply, without the time that the machine stood still.
     pub slowest: Duration,
     /// Operations that porcupine checked as well. Known only at the finish.
     pub cross_checked: u64,
+}
+
+impl Counts {
+    /// The failures that the cluster must answer for.
+    pub fn failed(&self) -> u64 {
+        self.refused + self.unknown - self.starved
+    }
 }
 
 enum Open {
@@ -92,6 +103,7 @@ impl Load {
 
     /// For a cluster that `dev` did not start.
     pub fn against(routers: Routers, spec: LoadSpec) -> Self {
+        crate::watch_for_standstills();
         let key = |index: usize| {
             let traced = if index.is_multiple_of(TRACED_KEY_EVERY) { TRACED_EVENTS } else { 0 };
             (spread_key(index, spec.keys, spec.name), Mutex::new(Register::tracing(traced)))
@@ -258,7 +270,7 @@ impl Shared {
             if reply.is_none() {
                 *connection = None;
             }
-            match self.end(key, open, reply) {
+            match self.end(key, open, reply, sent) {
                 Ok(true) => {}
                 Ok(false) => failed.push((key, writes)),
                 Err(problem) => {
@@ -270,7 +282,7 @@ impl Shared {
             }
         }
         let mut counts = lock(&self.counts);
-        counts.slowest = counts.slowest.max(sent.elapsed());
+        counts.slowest = counts.slowest.max(ran_since(sent));
         failed
     }
 
@@ -287,7 +299,13 @@ impl Shared {
     }
 
     /// Returns whether the operation was served.
-    fn end(&self, key: usize, open: Open, reply: Option<Reply>) -> Result<bool, Box<dyn std::error::Error>> {
+    fn end(
+        &self,
+        key: usize,
+        open: Open,
+        reply: Option<Reply>,
+        sent: Instant,
+    ) -> Result<bool, Box<dyn std::error::Error>> {
         let mut register = lock(&self.keys[key].1);
         match open {
             Open::Write(write) => {
@@ -304,15 +322,15 @@ impl Shared {
                 register.end_write(write, outcome)?;
                 match outcome {
                     Outcome::Applied => lock(&self.counts).writes += 1,
-                    Outcome::Refused => lock(&self.counts).refused += 1,
-                    Outcome::Unknown => lock(&self.counts).unknown += 1,
+                    Outcome::Refused => self.after_failure(sent).refused += 1,
+                    Outcome::Unknown => self.after_failure(sent).unknown += 1,
                 }
                 Ok(outcome == Outcome::Applied)
             }
             Open::Read(read) => match reply.filter(|reply| !reply.is_unavailable()) {
                 None => {
                     register.abandon_read(read);
-                    lock(&self.counts).refused += 1;
+                    self.after_failure(sent).refused += 1;
                     Ok(false)
                 }
                 Some(reply) => {
@@ -325,6 +343,12 @@ impl Shared {
                 }
             },
         }
+    }
+
+    fn after_failure(&self, sent: Instant) -> MutexGuard<'_, Counts> {
+        let mut counts = lock(&self.counts);
+        counts.starved += u64::from(stood_still_since(sent) >= FATAL_STANDSTILL);
+        counts
     }
 
     /// Every byte follows from the key and the value's number, so that any alteration shows.

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,8 @@ struct Story {
     checkpoint: Option<Bytes>,
     /// Before each block, and each part of a checkpoint.
     delay: Duration,
+    /// Counts those blocks and parts, as they are sent.
+    told: Arc<AtomicUsize>,
     alerts: Vec<Alert>,
     status: Option<Status>,
 }
@@ -48,7 +50,7 @@ struct Teller {
 
 impl Machine for Teller {
     fn handle_message(&mut self, _: Now, from: Peer, message: Message, out: &mut Outbox) {
-        let Story { charters, head, checkpoints, blocks, checkpoint, delay, alerts, status } =
+        let Story { charters, head, checkpoints, blocks, checkpoint, delay, alerts, status, .. } =
             self.story.clone();
         let answer = |id, answer| Message::from(ControlMessage::Answer { id, answer: Box::new(answer) });
         let slow = match message {
@@ -87,7 +89,10 @@ impl Machine for Teller {
 
     fn handle_tick(&mut self, _: Now, out: &mut Outbox) {
         let due = self.delayed.extract_if(.., |(at, ..)| *at <= Instant::now());
-        out.messages.extend(due.map(|(_, to, message)| (to, message)));
+        for (_, to, message) in due {
+            self.story.told.fetch_add(1, Ordering::Relaxed);
+            out.send(to, message);
+        }
     }
 
     fn charter(&self) -> &Arc<Charter> {
@@ -232,13 +237,13 @@ fn a_slow_approver_holds_up_no_command_and_is_named() {
     cluster.kill(&["a1"]);
     let (head, delay) = (Head { height: 1_000_000, ..head }, Duration::from_secs(3));
     let checkpoints = vec![Checkpoint::genesis(blocks[0].certified.header.cluster)];
-    let _liar = Liar::start(&cluster, Story { head, checkpoints, blocks, delay, ..Story::default() });
+    let story = Story { head, checkpoints, blocks, delay, ..Story::default() };
+    let (told, _liar) = (story.told.clone(), Liar::start(&cluster, story));
 
     // At the liar's pace the map would take 32 of its answers, and the audit 8.
-    let began = Instant::now();
     cluster.ask::<Value>(&["draft", "acknowledge"]).unwrap();
     let audit = cluster.run(&["audit"]);
-    assert!(began.elapsed() < 6 * delay, "it took {:?}", began.elapsed());
+    assert!(told.load(Ordering::Relaxed) < 6, "they waited for {told:?} of its answers");
     assert!(
         audit.status.success() && String::from_utf8_lossy(&audit.stderr).contains("a1 is too slow"),
         "{audit:?}"

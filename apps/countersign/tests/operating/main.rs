@@ -25,7 +25,7 @@ const RECORDS: usize = 1000;
 #[track_caller]
 fn assert_no_request_failed(counts: Counts) {
     eprintln!("{counts:?}");
-    assert_eq!((counts.refused, counts.unknown), (0, 0), "{counts:?}");
+    assert_eq!(counts.failed(), 0, "{counts:?}");
 }
 
 fn records() -> impl Iterator<Item = String> {

@@ -330,7 +330,7 @@ impl Cluster {
         }
     }
 
-    fn deliver(&mut self, Sent { from, to, mut message }: Sent) {
+    pub fn deliver(&mut self, Sent { from, to, mut message }: Sent) {
         if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &mut message
             && self.deniers.contains(&to)
         {

@@ -264,6 +264,36 @@ fn a_short_command_takes_its_place_in_a_crowded_log_as_it_comes() {
     }
 }
 
+/// The crowd of the script `crowded-log-gets-nolog`. A line here stands for a KiB, so its 100 keys are 15.
+#[test]
+fn a_crowd_that_keeps_the_log_three_seconds_behind_is_slowed_and_not_refused() {
+    const LINES_PER_TICK: u64 = 19;
+    let ((first, log), command) = (slowly_logged(), delete("{a}", 15));
+    let mut crowd = Vec::from_iter((0..190).map(|_| World::new()));
+    for world in &mut crowd {
+        world.service.access = first.service.access.clone();
+        world.send(&command);
+    }
+    let mut served = 0;
+    for now_ms in (20..=12_000).step_by(20) {
+        log.written.store(log.given.load(Relaxed).min(log.written.load(Relaxed) + LINES_PER_TICK), Relaxed);
+        for world in &mut crowd {
+            world.service.now_ms = now_ms;
+            world.wait_until(now_ms);
+            world.session.log_more(&mut world.service);
+            world.session.advance(&mut world.service);
+            world.run_commands();
+            let reply = world.take_output();
+            if !reply.is_empty() {
+                assert_eq!(reply, ":0", "after {now_ms} ms");
+                served += 1;
+                world.send(&command);
+            }
+        }
+    }
+    assert!(served > 3 * crowd.len(), "{served} were served");
+}
+
 #[test]
 fn a_command_with_more_than_a_lot_of_long_keys_is_not_short() {
     for (keys, given) in [(8, 8), (9, 0), (256, 0)] {

@@ -4,7 +4,7 @@ use std::slice;
 use std::time::{Duration, Instant};
 
 use countersign_faults::{Fault, Rig};
-use countersign_testkit::{LoadSpec, Reply, Spec, eventually};
+use countersign_testkit::{LoadSpec, Reply, Spec, eventually, ran_since};
 use countersign_types::disk::{Rows, Space};
 use countersign_types::{Bytes, Span};
 
@@ -64,7 +64,7 @@ fn inflate_the_leaders_balance(ask: impl FnOnce(&Rig)) {
     assert!(alerts_of(&rig.cluster, "answers-differ").is_empty());
     let asked = Instant::now();
     let (alert, took) = std::thread::scope(|scope| {
-        let reported = scope.spawn(|| (await_alert(&rig.cluster, "answers-differ"), asked.elapsed()));
+        let reported = scope.spawn(|| (await_alert(&rig.cluster, "answers-differ"), ran_since(asked)));
         ask(&rig);
         reported.join().expect("it is reported")
     });

@@ -6,23 +6,20 @@ use std::time::{Duration, Instant};
 use countersign_credentials::Credentials;
 use countersign_faults::Rig;
 use countersign_net::Network;
+use countersign_testbed::volley::volley;
 use countersign_testkit::Spec;
-use countersign_types::block::{Certificate, CertifiedBlock, CertifiedHeader, Head, Header};
-use countersign_types::command::{Command, Write};
 use countersign_types::starts::{Between, NewStart, StartId};
-use countersign_types::wire::Packed;
-use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::client::{ClientMessage, Request, Wanted};
-use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::wire::replica::ReplicaMessage;
-use countersign_types::{Bytes, Charter, Hash, Machine, Message, Now, Outbox, Peer, RangeId, Role, codec};
+use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, Role};
 
 use crate::{arguments, start};
 
 const NODE_MEMORY_BYTES: u64 = 128 << 20;
 const LINKS: usize = 12;
 const EACH_KEY_FOR: Duration = Duration::from_secs(3);
+/// A virtual machine counts its host's stalls as a thread's work, so a stray long turn proves nothing here. The scenario
+/// `no_message_makes_a_long_turn` allows none, and this catches what only links can add.
+const STRAY_LONG_TURNS: usize = 2;
 
 /// It hears only which start of its node is on record.
 struct Deaf(Arc<Charter>, Option<StartId>);
@@ -41,63 +38,6 @@ impl Machine for Deaf {
     }
 }
 
-pub fn zeros<T>(bytes: usize) -> Packed<T> {
-    let mut packed = Packed::default();
-    packed.extend_encoded(&vec![0; bytes]);
-    packed
-}
-
-/// The dearest of every family of message, whether or not the sender's role may send it.
-pub fn volley(cluster: Hash, starts: Between) -> Vec<Message> {
-    let (head, hash) = (Head::default(), Hash::default());
-    let header = Header {
-        cluster,
-        height: 1 << 40,
-        parent: hash,
-        time_ms: 0,
-        charter: 0,
-        entries_root: hash,
-        orders_root: hash,
-        map_digest: hash,
-    };
-    let certified = CertifiedHeader { header, certificate: Certificate { round: 0, signatures: Vec::new() } };
-    let block = |entries| ChainMessage::Blocks {
-        blocks: vec![Arc::new(CertifiedBlock { certified: certified.clone(), entries })],
-        head,
-    };
-    let tiny_commands = Bytes::from(
-        [codec::encode(&(0_u8, 0_u8, cluster, 0_u8, head, 250_000_u32)), vec![0; 1_000_000]].concat(),
-    );
-    // Far more operations than a transaction may have, each of the kind that swells most when decoded.
-    let ops = vec![Write::Take { key: Bytes::new() }.into(); 1_000_000];
-    let command = Command::Atomic { watches: Vec::new(), ops };
-    let swollen =
-        Request { number: 0, range: RangeId(0), reply_room: 0, after: 0, wanted: Wanted::Agreed, command };
-    // A decision whose one list has as many items as fit, and no signatures.
-    let decision = |tag: u8, items: u32| {
-        let bytes = [codec::encode(&(tag, items)), vec![0; 1_000_001]].concat();
-        ControlMessage::Query { id: 0, question: Question::Submit(bytes.into()) }.into()
-    };
-    let (rebuild, unpin) = (decision(7, 500_000), decision(10, 1_000_000));
-    let large: [Message; 8] = [
-        ClientMessage::Requests { head, session: 0, challenge: 0, requests: vec![swollen].into() }.into(),
-        block(vec![tiny_commands.clone()]).into(),
-        block(vec![Bytes::new(); 1_000_000]).into(),
-        ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
-        ClientMessage::Requests { head, session: 0, challenge: 0, requests: zeros(4 << 20) }.into(),
-        ReplicaMessage::Notes { head, starts, notes: zeros(4 << 20), beat: Default::default() }.into(),
-        rebuild,
-        unpin,
-    ];
-    let small: [Message; 4] = [
-        ChainMessage::FetchMap { height: 0, offset: 0 }.into(),
-        ChainMessage::Fetch { after: 0 }.into(),
-        ControlMessage::Query { id: 0, question: Question::Status }.into(),
-        HealthMessage::Ping { nonce: 0, sent_ms: None, head }.into(),
-    ];
-    small.iter().cycle().take(2_000).cloned().chain(large).collect()
-}
-
 fn misuse(rig: &Rig, name: &str, victims: &[String]) {
     let (charter, key) = rig.cluster.credentials(name);
     let start = Credentials::load(&key, &charter).unwrap().start();
@@ -114,7 +54,7 @@ fn misuse(rig: &Rig, name: &str, victims: &[String]) {
         });
     }
     let starts = Between { from: deaf.1.unwrap_or_default(), to: None };
-    let (volley, started) = (volley(start.identity.cluster, starts), Instant::now());
+    let (volley, started) = (volley(start.identity.cluster, starts, 500), Instant::now());
     while started.elapsed() < EACH_KEY_FOR {
         for link in &mut links {
             for victim in victims.iter().map(|victim| start.charter.by_name(victim).unwrap()) {
@@ -138,8 +78,9 @@ fn no_key_makes_a_long_turn_or_takes_a_process_past_its_memory() {
             rig.note(format_args!("after {name}: {victim} has had {} MiB", peak >> 20));
             assert!(peak < NODE_MEMORY_BYTES, "{name} took {victim} to {peak} bytes");
             let log = std::fs::read_to_string(log).unwrap();
-            let long_turn = log.lines().find(|line| line.contains("a turn of the event loop took long"));
-            assert_eq!(long_turn, None, "{name} held {victim} up");
+            let long =
+                Vec::from_iter(log.lines().filter(|it| it.contains("a turn of the event loop took long")));
+            assert!(long.len() <= STRAY_LONG_TURNS, "{name} held {victim} up: {long:#?}");
         }
         countersign_testkit::eventually("the key is accused", || {
             let alerts = rig.cluster.alerts();

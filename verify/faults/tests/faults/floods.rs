@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use countersign_chain::{Ledger, Start};
 use countersign_credentials::Credentials;
 use countersign_net::Network;
+use countersign_testbed::volley::{volley, zeros};
 use countersign_testkit::{Cluster, Load, LoadSpec, Spec};
 use countersign_types::block::Head;
 use countersign_types::order::{Seat, Step};
@@ -18,7 +19,6 @@ use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, RangeId};
 
 use crate::costly_leader::{Listener, appends, upkeep};
-use crate::costs::{volley, zeros};
 
 /// A node that was slowed by a flood would sit out within 5 s.
 const FLOOD_FOR: Duration = Duration::from_secs(7);
@@ -125,7 +125,7 @@ fn whatever_a_node_sends_another_the_honest_nodes_never_go_on_without_each_other
         ("requests for the map", GUESTS, &|_| {
             vec![ChainMessage::FetchMap { height: 0, offset: 0 }.into(); 2_000]
         }),
-        ("the dearest of each kind", GUESTS, &|it| volley(first.identity.cluster, it.starts)),
+        ("the dearest of each kind", GUESTS, &|it| volley(first.identity.cluster, it.starts, 500)),
         ("huge batches", GUESTS, &|it| {
             vec![
                 ReplicaMessage::Notes {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, slice, thread};
 
 use countersign_faults::{Fault, Rig};
-use countersign_testkit::{Cluster, LoadSpec, Reply, Spec, spread_key};
+use countersign_testkit::{Cluster, LoadSpec, Reply, Spec, ran_since, spread_key};
 
 use crate::alterations::{KEY, SMALL_RANGES, alerts_of, await_alert, voters, voters_in, write_filler};
 use crate::arguments;
@@ -85,7 +85,7 @@ fn assert_serves(cluster: &Cluster, name: &str) {
         client.queue(&["GET", &balance]);
         let replies = [(); 4].map(|()| client.receive().expect("the router answers"));
         assert_eq!(replies, [Reply::Nil, Reply::Integer(7), Reply::ok(), Reply::bulk("7")], "at {key}");
-        began.elapsed()
+        ran_since(began)
     };
     let slowest = thread::scope(|scope| {
         let probes = Vec::from_iter((0..PARTS).map(|part| scope.spawn(move || probe(part))));
@@ -111,7 +111,7 @@ fn lose_a_node_after_a_repair(range_mebibytes: usize) {
     rig.inject(Fault::Pause, slice::from_ref(&next));
     assert_serves(&rig.cluster, "probe");
     let after = rig.load.counts();
-    assert_eq!((after.refused, after.unknown), (before.refused, before.unknown));
+    assert_eq!(after.failed(), before.failed(), "{after:?}");
     assert!(after.slowest < PROMISED.max(before.slowest + Duration::from_millis(1)), "{after:?}");
     rig.heal(Fault::Pause, &[next]);
     rig.heal(Fault::Kill, &[lost]);

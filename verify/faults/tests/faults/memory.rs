@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use countersign_faults::{Fault, memory_bytes};
-use countersign_testkit::{Client, Cluster, Reply, Spec, program, spread_key};
+use countersign_testkit::{Client, Cluster, Reply, Spec, program, ran_since, spread_key};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -152,7 +152,8 @@ fn ranges_that_cannot_commit_hold_up_no_other_range_of_their_leaders() {
         for key in healthy.iter().cycle().take_while(|_| Instant::now() < until) {
             let began = Instant::now();
             assert_eq!(client.call(&["SET", key, &value]).unwrap(), Reply::ok());
-            assert!(began.elapsed() < Duration::from_secs(2), "{key} waited {:?}", began.elapsed());
+            let waited = ran_since(began);
+            assert!(waited < Duration::from_secs(2), "{key} waited {waited:?}");
         }
     });
     assert!(stuck.len() >= 10 && healthy.len() >= 10);

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use countersign_faults::{Fault, Rig, damage};
-use countersign_testkit::{Cluster, Reply, Spec, eventually, spread_key};
+use countersign_testkit::{Cluster, Reply, Spec, eventually, ran_since, spread_key};
 
 use crate::alterations::{KEY, await_alert, voters_in, wait_until_leads};
 use crate::{arguments, start};
@@ -36,8 +36,9 @@ fn assert_serves(cluster: &Cluster, since: Instant, round: i64) {
         );
         assert_eq!(client.insist(&["SET", &format!("{key}-note"), "paid"]), Reply::ok());
     }
-    println!("every range served {:?} after the start", since.elapsed());
-    assert!(since.elapsed() < BACK_WITHIN, "it took {:?}", since.elapsed());
+    let took = ran_since(since);
+    println!("every range served {took:?} after the start");
+    assert!(took < BACK_WITHIN, "it took {took:?}");
 }
 
 #[track_caller]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use countersign_testkit::{Cluster, Load, LoadSpec, Reply, Spec, spread_key};
+use countersign_testkit::{Cluster, Load, LoadSpec, Reply, Spec, ran_since, spread_key};
 use serde_json::Value;
 
 const RANGES: usize = 3;
@@ -29,7 +29,8 @@ fn spare(cluster: &Cluster, node: &str, stop: impl FnOnce()) {
         assert_eq!(client.call(&["SET", &key, "1"]).unwrap(), Reply::ok());
         assert_eq!(client.call(&["ONCE", "probe", "ADJUST", &key, "1"]).unwrap(), Reply::Integer(2));
     }
-    assert!(stopped.elapsed() < Duration::from_secs(2), "the ranges served after {:?}", stopped.elapsed());
+    let took = ran_since(stopped);
+    assert!(took < Duration::from_secs(2), "the ranges served after {took:?}");
 }
 
 #[test]

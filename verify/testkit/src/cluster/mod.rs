@@ -96,6 +96,7 @@ impl Cluster {
     /// `dev` resumes whatever it leaves in the subfolder `cluster`.
     pub fn start_with(spec: Spec, reserve: fn() -> Reservation, prepare: impl FnOnce(&Path)) -> Self {
         let program = spec.program.clone().unwrap_or_else(|| program("countersign"));
+        crate::watch_for_standstills();
         let reservation = reserve();
         let scratch = TempDir::with_prefix("countersign-test-").expect("a temporary folder can be made");
         prepare(scratch.path());
