@@ -367,6 +367,9 @@ pub trait Store: Rows {
 
 /// Small named files with checksums, for the command log, votes and reports.
 pub trait Files {
+    /// Has the release before refuse all of this process's folders, and waits until that is durable.
+    fn mark_newest_format(&mut self) -> Result<(), DiskError>;
+
     fn read(&mut self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
 
     /// Replaces a file atomically, and waits until that is durable.

@@ -64,6 +64,9 @@ pub enum LinkEvent {
     KeyShared([IpAddr; 2]),
     /// Someone was refused a link for using a key that this member had before a rotation or its retirement.
     ReplacedKey,
+    /// It says that operators have signed the upgrade to this release, which this process has yet to see. Its next message may
+    /// hold what the release before cannot read.
+    Upgraded,
 }
 
 /// A role's logic. It reads no clock, opens no socket and draws randomness only from a seed it was given.

@@ -13,14 +13,7 @@ use crate::encryption::envelope::Envelope;
 use crate::encryption::marks;
 use crate::file_system::{Access, File, Metadata, if_found};
 use crate::limits::*;
-use crate::{Disk, faults, threads};
-
-/// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
-const FORMAT_PREFIX: &str = "format-";
-const FORMAT: &str = "format-7";
-/// Their contents are read as they are. They are marked anew, since their programs would not heed an owner's
-/// stamp, and could not read what is added.
-const EARLIER_FORMATS: [&str; 6] = ["format-1", "format-2", "format-3", "format-4", "format-5", "format-6"];
+use crate::{Disk, faults, format, threads};
 
 /// Ends the name of a checked file until it takes the place of the last one.
 pub const DRAFT: &str = "draft";
@@ -67,12 +60,12 @@ impl Folder {
             // A program that knows no keys must refuse the folder before it holds anything encrypted.
             format
                 .iter()
-                .filter(|it| *it != FORMAT)
-                .try_for_each(|earlier| folder.rename(earlier, FORMAT))?;
+                .filter(|it| format::EARLIER.contains(&it.as_str()))
+                .try_for_each(|earlier| folder.rename(earlier, format::SHARED))?;
             disk.note_converting(name, marks::add_newest(&folder)?);
             match format {
                 Some(_) => Ok(()),
-                None => initialize(&folder).and_then(|()| folder.create(FORMAT).map(drop)),
+                None => initialize(&folder).and_then(|()| folder.create(format::SHARED).map(drop)),
             }
         };
         // An earlier process may have been killed between a rename and its sync.
@@ -99,14 +92,7 @@ impl Folder {
     }
 
     fn format(&self) -> io::Result<Option<String>> {
-        match self.names()?.into_iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max() {
-            Some(format) if format != FORMAT && !EARLIER_FORMATS.contains(&&format[..]) => {
-                Err(io::Error::other(format!(
-                    "written in {format}, but this program reads none after {FORMAT}; run the version that wrote it"
-                )))
-            }
-            known => Ok(known),
-        }
+        format::among(self.names()?)
     }
 
     /// Whether it may have files that are plain, or under a key that is not the newest.

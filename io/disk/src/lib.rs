@@ -23,6 +23,7 @@ mod faults;
 mod file_system;
 mod files;
 mod folder;
+mod format;
 mod limits;
 mod page;
 mod queue;

@@ -27,6 +27,8 @@ pub(crate) const ANSWER: u8 = 2;
 pub(crate) const CONGESTED: u8 = 3;
 /// Plus the lane: all or part of a message.
 const PART: u8 = 4;
+/// Says that operators have signed the upgrade to this release. Only the newest protocol has it.
+const UPGRADED: u8 = PART + LANES as u8;
 
 pub(crate) fn put(to: &mut impl BufMut, kind: u8, payload: &[u8]) {
     to.put_u8(kind);
@@ -46,9 +48,17 @@ fn split<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
 #[derive(Default)]
 pub(crate) struct Outgoing {
     lanes: [BytesMut; LANES],
+    has_announced_upgrade: bool,
 }
 
 impl Outgoing {
+    /// Once, and ahead of every message that is queued later.
+    pub fn announce_upgrade(&mut self) {
+        if !std::mem::replace(&mut self.has_announced_upgrade, true) {
+            put(&mut self.lanes[Lane::Liveness as usize], UPGRADED, &[]);
+        }
+    }
+
     pub fn has_room(&self, lane: Lane) -> bool {
         self.lanes[lane as usize].len() < LANE_BYTES[lane as usize]
     }
@@ -124,6 +134,7 @@ pub(crate) enum Frame<'a> {
     Probe,
     Answer,
     Congested,
+    Upgraded,
     Message(Message),
     Refused(Breach),
 }
@@ -174,6 +185,7 @@ impl Incoming {
                 (PROBE, _) => Some(Frame::Probe),
                 (ANSWER, _) => Some(Frame::Answer),
                 (CONGESTED, _) => Some(Frame::Congested),
+                (UPGRADED, _) => Some(Frame::Upgraded),
                 (_, Some(channel)) => {
                     let lane = self.lanes.get_mut(usize::from(kind.wrapping_sub(PART)));
                     lane.ok_or(LinkError::Protocol("an unknown kind of frame"))?.add(payload, channel)?
@@ -267,7 +279,7 @@ mod tests {
                     Frame::Message(message) => messages.push(Ok(codec::encode(&message))),
                     Frame::Refused(breach) => messages.push(Err(breach)),
                     Frame::Greeting(payload) => _ = Greeting::parse(payload)?,
-                    Frame::Probe | Frame::Answer | Frame::Congested => {}
+                    Frame::Probe | Frame::Answer | Frame::Congested | Frame::Upgraded => {}
                 }
             }
             incoming.keep(rest);

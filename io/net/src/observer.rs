@@ -9,6 +9,9 @@ use countersign_types::{Charter, Identity, Machine, Message, Now, Outbox, Peer, 
 
 use crate::{LinkError, Network};
 
+/// It is bounded, since a peer may never stop sending.
+const CATCH_UP_TURNS: usize = 16;
+
 #[derive(Debug)]
 pub enum Heard {
     Message(ProcessId, Message),
@@ -53,7 +56,13 @@ impl Observer {
 
     /// Discards what has come so far, so that a link lost during a pause is not blamed on the next message.
     pub fn forget_earlier(&mut self) {
-        self.turn(Duration::ZERO);
+        // The end of a link shows only in the turn after its last bytes, such as a probe that went unanswered.
+        for _ in 0..CATCH_UP_TURNS {
+            self.turn(Duration::ZERO);
+            if !self.network.is_busy() {
+                break;
+            }
+        }
         self.inbox.heard.clear();
     }
 

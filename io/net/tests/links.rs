@@ -418,6 +418,39 @@ fn the_machine_learns_each_peers_build_and_what_was_refused() {
 }
 
 #[test]
+fn word_of_a_signed_upgrade_goes_ahead_of_the_first_message_and_is_passed_on() {
+    let mut cluster = Cluster::new();
+    let (mut router, mut coordinator) = (cluster.start(ROUTER), cluster.start(COORDINATOR));
+    cluster.charter.rules = countersign_types::RulesVersion::SHARED;
+    let [mut low, mut high, mut approver] = [LOW, HIGH, APPROVER].map(|id| cluster.start(id));
+    let is_told_by = |from: &mut Process, to: &mut Process, id| {
+        from.fetch(id, 1);
+        run(from, to, |_, to| to.numbers() == [1]);
+        to.seen.events.iter().any(|(_, event)| *event == LinkEvent::Upgraded)
+    };
+    assert!(is_told_by(&mut router, &mut low, LOW) && is_told_by(&mut low, &mut high, HIGH));
+    assert!(!is_told_by(&mut coordinator, &mut approver, APPROVER));
+}
+
+#[test]
+fn an_observer_does_not_blame_its_next_question_for_a_link_that_was_closed_during_a_pause() {
+    let cluster = Cluster::new();
+    let mut observer = Observer::new(identity(ROUTER), Arc::new(cluster.charter.clone())).unwrap();
+    for _ in 0..2 {
+        let mut node = cluster.start(LOW);
+        observer.forget_earlier();
+        observer.send(LOW, ping(1));
+        while node.numbers().is_empty() {
+            node.turn();
+            let heard = observer.hear(Instant::now() + Duration::from_millis(1));
+            assert!(heard.is_none(), "{heard:?}");
+        }
+        node.fetch(node.seen.messages[0].0, 2);
+        node.turn();
+    }
+}
+
+#[test]
 fn outsiders_and_coordinators_are_refused_with_a_reason() {
     let cluster = Cluster::new();
     let mut node = cluster.start(LOW);

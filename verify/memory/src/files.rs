@@ -38,6 +38,11 @@ impl MemoryFiles {
 }
 
 impl Files for MemoryFiles {
+    /// No other release opens a disk in memory.
+    fn mark_newest_format(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     fn read(&mut self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
         let files = &self.0.state().image.files;
         Ok(files.later.get(name).or(files.durable.get(name)).map(|contents| contents.to_vec()))

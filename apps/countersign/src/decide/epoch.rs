@@ -121,9 +121,9 @@ impl Beyond {
         base: &Ledger,
     ) -> Result<Epoch> {
         let (was, logged) = (self.charters.newest(), base.map().charter());
-        // Only the newest rules catch up with a discarded branch, and every program that can link to this one has them.
-        let mut next =
-            Charter { number: self.highest_number() + 1, rules: RulesVersion::NEWEST, ..was.successor() };
+        // Old rules do not catch up with a discarded branch. Newer ones than any branch has had could stop a running program.
+        let rules = self.rivals.iter().chain([was]).map(|it| it.rules).fold(RulesVersion::SHARED, Ord::max);
+        let mut next = Charter { number: self.highest_number() + 1, rules, ..was.successor() };
         next.lapses_ms = Some(countersign_net::now().unix_ms.saturating_add(*life_ms));
         next.purgers =
             was.serving().map(|(id, _)| id).filter(|&id| was.may_purge(id)).chain(next.purgers).collect();

@@ -14,7 +14,7 @@ use crate::limits::*;
 
 /// Fails if the decisions raise the version of the rules beyond what some process has reported that it knows.
 ///
-/// An epoch is not held back. It may have only one approver to ask, and any program that can link to this one knows its rules.
+/// An epoch is not held back. It may have only one approver to ask, and is drafted with no rules that could stop a program.
 pub fn check(panel: &mut Panel, was: &Charter, decisions: &[Entry]) -> Result<()> {
     let amendments = decisions.iter().filter(|decision| !matches!(decision, Entry::Epoch(_)));
     let highest = amendments.filter_map(charter_in).map(|next| next.rules).max();

@@ -19,6 +19,9 @@ pub enum Feature {
 
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
+
+    /// Messages may hold what only the newest protocol has, so a peer of the one before is [cut off](crate::wire::Protocol::carries).
+    NewestProtocol,
 }
 
 impl RulesVersion {

@@ -129,6 +129,8 @@ impl RulesVersion {
     /// Release 0.4.0. Ask for a [`Feature`], and do not compare with this.
     pub const V7: Self = Self(7);
     pub const NEWEST: Self = Self::V7;
+    /// The newest that every program which can link to this one knows.
+    pub const SHARED: Self = Self::V6;
 
     pub fn check_known(self) -> Result<(), UnknownRules> {
         if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }

@@ -233,7 +233,8 @@ pub fn may_link(one: Role, other: Role) -> bool {
 impl Channel {
     /// Judges a message by the kind and the length that precede it.
     pub fn admit(self, kind: u8, bytes: usize) -> Result<Admitted, Breach> {
-        let kind = *MessageKind::ALL.get(usize::from(kind)).ok_or(Breach::UnknownKind(kind))?;
+        let known = MessageKind::ALL.get(usize::from(kind)).filter(|&&it| self.protocol.knows(it));
+        let kind = *known.ok_or(Breach::UnknownKind(kind))?;
         let (Self { from, to, protocol }, rule) = (self, kind.rule());
         if !(rule.from.contains(&from) && rule.to.contains(&to) && may_link(from, to)) {
             return Err(Breach::WrongRole { kind, from, to });

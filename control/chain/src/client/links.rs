@@ -37,7 +37,7 @@ impl Builds {
             LinkEvent::ReplacedKey => {
                 (Kind::ReplacedKey, "asked for a link with a key that is no longer in force".into())
             }
-            LinkEvent::Demanding => return Ok(()),
+            LinkEvent::Demanding | LinkEvent::Upgraded => return Ok(()),
             LinkEvent::Flooded => {
                 (Kind::Flood, "sent more than one key's share, and was made to wait".into())
             }

@@ -528,6 +528,9 @@ impl ChainClient {
     }
 
     pub fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        if event == LinkEvent::Upgraded {
+            self.store.mark_format();
+        }
         // No other role's bare word counts against a peer. Their runtimes only log it.
         if let Err(denial) = self.builds.note(peer, event)
             && matches!(self.store.role, Role::Node | Role::Approver)
@@ -546,6 +549,8 @@ impl ChainClient {
     pub fn members_without(&self, rules: RulesVersion) -> impl Iterator<Item = ProcessId> {
         let roles = [Role::Node, Role::Approver, Role::Coordinator, Role::Router].into_iter();
         let members = roles.flat_map(|role| self.charter().with_role(role));
+        let members = members
+            .chain(self.charter().with_role(Role::Reader).filter(|id| self.charter().feeders.contains(id)));
         members.filter(move |&id| self.build_of(id).is_none_or(|build| build.rules < rules))
     }
 

@@ -10,7 +10,7 @@ use countersign_rules::Map;
 use countersign_types::block::{CertifiedBlock, CertifiedHeader, Head};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::revision::Revision;
-use countersign_types::{Charter, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, codec};
+use countersign_types::{Charter, Feature, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, codec};
 use rand::{Rng, RngExt};
 
 use super::history::History;
@@ -73,6 +73,8 @@ pub(super) struct Store {
     save_at_ms: Option<Millis>,
     /// The first write of a block that failed.
     pub failure: Option<DiskError>,
+    /// Whether this start has seen to the folders' format.
+    has_marked: bool,
 }
 
 impl Store {
@@ -96,6 +98,7 @@ impl Store {
             saved: [0; 2],
             save_at_ms: None,
             failure: None,
+            has_marked: false,
             me,
             role,
             genesis,
@@ -188,6 +191,7 @@ impl Store {
             self.draws.pop_first();
         }
         let outcome = self.ledger.extend_under(Some(&self.filed), block.clone()).map(|replayed| {
+            self.mark_format_if_signed();
             let pushed = self.history.push(&mut *self.files, block, &self.ledger);
             self.note_write(pushed);
             self.note_unsaved(&replayed);
@@ -211,6 +215,7 @@ impl Store {
             self.discarded = Some(former.map);
         }
         (self.stranded, self.touched, self.is_unsaved) = (false, Touched::All, true);
+        self.mark_format_if_signed();
         if self.history.is_on_disk() {
             self.ledger.remember();
         }
@@ -230,7 +235,24 @@ impl Store {
         Ok(())
     }
 
+    /// Has the release before refuse the folders, which may soon hold what it would misread. A failure ends the process.
+    pub fn mark_format(&mut self) {
+        if !self.has_marked {
+            let marked = self.files.mark_newest_format();
+            self.has_marked = marked.is_ok();
+            self.note_write(marked);
+        }
+    }
+
+    /// Comes between learning of a charter and acting on it.
+    fn mark_format_if_signed(&mut self) {
+        if self.todays_lineage().newest().has(Feature::NewestFormat) {
+            self.mark_format();
+        }
+    }
+
     fn follow_lineage(&mut self) {
+        self.mark_format_if_signed();
         let (lineage, in_force) = (self.ledger.lineage(), self.ledger.map().charter());
         if lineage.newest().number >= self.charter.number {
             let same = Some(in_force).filter(|charter| ***charter == *lineage.newest());

@@ -90,3 +90,9 @@ fn the_second_rules_decide_as_they_always_have() {
 fn the_fourth_rules_decide_as_they_always_have() {
     assert_eq!(histories(RulesVersion::V4), ["b389a9a352bf", "397070bd93ab", "4aa7d7089f9c"]);
 }
+
+/// These hashes were made by the release of format 7.
+#[test]
+fn the_sixth_rules_decide_as_they_always_have() {
+    assert_eq!(histories(RulesVersion::V6), ["883bc2d3e39e", "aff677ee69bd", "68cdd0d37f98"]);
+}

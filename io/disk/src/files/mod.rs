@@ -14,13 +14,13 @@ use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
 use rustix::io::Errno;
 
-use crate::Disk;
 use crate::encryption::conversion;
 use crate::folder::Folder;
 use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
 use crate::threads::{self, lock};
 use crate::worker::{Stop, Worker};
+use crate::{Disk, format};
 use list::{INDEX, List, RECORDS};
 
 pub const FOLDER: &str = "files";
@@ -32,7 +32,7 @@ const REPLACE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
 fn file_name(name: &str, suffix: &str) -> io::Result<String> {
-    if name.starts_with("format-") || name.contains('/') {
+    if name.starts_with(format::PREFIX) || name.contains('/') {
         return Err(io::Error::other(format!("{name:?} cannot name a file")));
     }
     Ok(format!("{name}.{suffix}"))
@@ -215,6 +215,11 @@ enum Use {
 }
 
 impl Files for DirFiles {
+    fn mark_newest_format(&mut self) -> Result<(), DiskError> {
+        let folder = &self.shared.folder;
+        format::mark_newest(&folder.disk).map_err(|error| folder.error(&error))
+    }
+
     fn read(&mut self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
         if let Some(contents) = lock(&self.shared.later).get(name) {
             return Ok(Some(contents.to_vec()));

@@ -189,8 +189,26 @@ fn a_directory_in_use_is_refused() {
 fn a_later_format_is_refused_by_name() {
     let dir = tempfile::tempdir().unwrap();
     drop(try_open(dir.path()));
-    fs::rename(dir.path().join("store/format-7"), dir.path().join("store/format-8")).unwrap();
-    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("format-8")));
+    fs::rename(dir.path().join("store/format-7"), dir.path().join("store/format-9")).unwrap();
+    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("format-9")));
+}
+
+#[test]
+fn folders_keep_the_format_of_the_release_before_until_they_are_marked() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || (try_open(dir.path()).unwrap(), crate::DirFiles::open(disk(dir.path())).unwrap());
+    let formats = || {
+        let names = |folder| fs::read_dir(dir.path().join(folder)).unwrap().map(|it| it.unwrap().file_name());
+        let names = ["files", "wal", "store"].into_iter().flat_map(names).map(|it| it.into_string().unwrap());
+        Vec::from_iter(names.filter(|name| name.starts_with("format-")))
+    };
+    drop(open());
+    assert_eq!(formats(), ["format-7"; 3]);
+    for _ in 0..2 {
+        countersign_types::disk::Files::mark_newest_format(&mut open().1).unwrap();
+        drop(open());
+        assert_eq!(formats(), ["format-8"; 3]);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod opening;
 mod rivals;
 mod spacing;
 mod traffic;
+mod upgrade;
 
 use std::collections::VecDeque;
 use std::fmt::Display;
@@ -58,6 +59,7 @@ pub(crate) struct Links {
     identity: Identity,
     role: Role,
     charter: Arc<Charter>,
+    has_heard_of_upgrade: bool,
     listens: bool,
     /// As of its start.
     place: countersign_types::Hash,
@@ -129,6 +131,7 @@ impl Links {
             identity,
             role,
             charter,
+            has_heard_of_upgrade: false,
             listens,
             registry,
             resolver: Resolver::new(waker),
@@ -202,6 +205,9 @@ impl Links {
     }
 
     fn encode(&mut self, slot: Slot, protocol: Protocol, message: &Message) {
+        if !self.clear_to_send(slot, protocol, message) {
+            return;
+        }
         let link = &mut self.table[slot];
         let Some(to) = link.peer.filter(|_| link.outgoing.has_room(message.lane())) else { return };
         match link.outgoing.push(protocol, message) {
