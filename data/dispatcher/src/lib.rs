@@ -17,6 +17,7 @@ use countersign_transactions::{Driver as Transactions, Ranges};
 use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
+use countersign_types::transaction::Ask;
 use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
     Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
@@ -104,6 +105,11 @@ impl Dispatcher {
         self.transactions.is_in_doubt(&mut Steps(&mut self.router), now, tag)
     }
 
+    /// Spends no more on the commands across tags that are still waiting to begin for these callers.
+    pub fn forsake(&mut self, now: Now, has_hung_up: impl Fn(u64) -> bool) {
+        self.transactions.forsake(now, |tag| tag < FIRST_OWN_TAG && has_hung_up(tag));
+    }
+
     #[inline]
     fn note_sent(&mut self, now: Now, tag: u64, command: &EncodedCommand) {
         self.repeats.note_sent(tag, command, now.steady_ms.saturating_add(self.router.patience_ms()));
@@ -162,7 +168,7 @@ impl Dispatcher {
                     true => {
                         self.transactions.submit(&mut Steps(&mut self.router), now, (tag, patience_ms), read)
                     }
-                    false => submit_within(&mut self.router, now, tag, read, patience_ms),
+                    false => self.router.submit_within(now, tag, read, patience_ms, false),
                 }
             }
         }
@@ -232,23 +238,21 @@ impl Dispatcher {
     }
 }
 
-fn submit_within(router: &mut Router, now: Now, tag: u64, command: Command, patience_ms: Millis) {
-    let usual_ms = router.patience_ms();
-    router.set_patience(patience_ms);
-    router.submit(now, tag, command);
-    router.set_patience(usual_ms);
-}
-
 /// The router, as the driver of transactions uses it.
 struct Steps<'a>(&'a mut Router);
 
 impl Ranges for Steps<'_> {
     fn submit(&mut self, now: Now, request: u32, command: Command, patience_ms: Millis) {
-        submit_within(self.0, now, FIRST_STEP_TAG | u64::from(request), command, patience_ms);
+        let frees_locks = matches!(&command, Command::Across(step) if !matches!(step.ask, Ask::Lock(_)));
+        self.0.submit_within(now, FIRST_STEP_TAG | u64::from(request), command, patience_ms, frees_locks);
     }
 
     fn is_doubted(&self, key: &[u8]) -> bool {
         self.0.lacks_leader(key)
+    }
+
+    fn leader_of(&self, key: &[u8]) -> Option<ProcessId> {
+        self.0.likely_leader(key)
     }
 
     fn range_of(&self, key: &[u8]) -> RangeId {

@@ -8,6 +8,7 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Outbox, ProcessId, Span};
 
 use crate::Router;
+use crate::leaders::candidates;
 
 /// More than the largest cluster can owe, so only replies that no one collects are dropped.
 const MAX_REPLIES: usize = 1 << 16;
@@ -44,6 +45,16 @@ impl Router {
     pub fn lacks_leader(&self, key: &[u8]) -> bool {
         let range = self.chain.map().route(Route::At(key));
         self.searches.covers(range) || self.outages.is_failing(range)
+    }
+
+    /// The node that a request for this key would go to, unless its range [lacks a leader](Self::lacks_leader).
+    pub fn likely_leader(&self, key: &[u8]) -> Option<ProcessId> {
+        let (map, is_up) = (self.chain.map(), |&node: &ProcessId| !self.links[node].down);
+        let range = map.route(Route::At(key));
+        if self.searches.covers(range) || self.outages.is_failing(range) {
+            return None;
+        }
+        self.leaders.guess(range).filter(is_up).or_else(|| candidates(map, range).into_iter().find(is_up))
     }
 
     /// For the range that holds this key and the next ones: the node that its requests would go to, and where it ends.

@@ -34,7 +34,13 @@ impl Router {
     /// Why a new command is refused, if it is. No node may hold more than is still free, and leaderless ranges take
     /// only from the first half. So however many are stuck, there is room left for the healthy.
     #[inline]
-    pub(crate) fn refusal(&self, now_ms: Millis, node: Option<ProcessId>, bytes: usize) -> Option<Failure> {
+    pub(crate) fn refusal(
+        &self,
+        now_ms: Millis,
+        node: Option<ProcessId>,
+        bytes: usize,
+        frees_locks: bool,
+    ) -> Option<Failure> {
         let most = self.share.of(HELD_BYTES);
         let (free, size) = (most.saturating_sub(self.table.bytes()), Size::of(bytes));
         // Without a node to ask, room is short only because the range is down.
@@ -42,7 +48,8 @@ impl Router {
             return (most / 2 + bytes > free).then_some(Failure::Unavailable);
         };
         // A queue that soon drains absorbs a burst. One that stands only adds delay.
-        let is_backed_up = link.is_crowded(size) && link[size].has_stood(STANDING_QUEUE_MS, now_ms);
+        let is_backed_up =
+            !frees_locks && link.is_crowded(size) && link[size].has_stood(STANDING_QUEUE_MS, now_ms);
         (is_backed_up || link.held_bytes() + bytes > free).then(|| link.lack(now_ms))
     }
 }
@@ -52,6 +59,7 @@ impl Link {
     pub fn sheds(&self, pending: &Pending, now_ms: Millis) -> bool {
         self.is_crowded(pending.size)
             && now_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
+            && !pending.frees_locks
             && !pending.in_doubt()
             && !pending.is_cancelling()
     }
@@ -61,7 +69,7 @@ impl Link {
     pub fn turns_away(&self, pending: &Pending, now_ms: Millis) -> bool {
         let since_ms = pending.submitted_ms.max(pending.trouble().renewed_ms);
         let is_due = now_ms + self.timeout_ms(OVERLOAD_WAIT_MS) >= pending.deadline_ms
-            || (now_ms >= since_ms + OVERLOAD_WAIT_MS && !pending.in_doubt());
+            || (now_ms >= since_ms + OVERLOAD_WAIT_MS && !pending.in_doubt() && !pending.frees_locks);
         self.sheds(pending, now_ms) || (is_due && pending.may_run() && !pending.is_cancelling())
     }
 

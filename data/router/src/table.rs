@@ -81,6 +81,8 @@ pub struct Pending {
     due_ms: Millis,
     straggles: bool,
     pub hops: u8,
+    /// It decides a transaction or frees its locks. Others may be waiting for that, so to refuse it would save no work.
+    pub frees_locks: bool,
     trouble: Option<Box<Trouble>>,
 }
 
@@ -161,6 +163,7 @@ impl Pending {
             due_ms: deadline_ms,
             straggles: false,
             hops: 0,
+            frees_locks: false,
             trouble: None,
             command,
         }
@@ -209,7 +212,7 @@ impl Pending {
 
     #[inline]
     pub fn has_had_its_turn(&self) -> bool {
-        self.is_cancelling() || (self.trouble().is_wanted_sealed && !self.is_sealed)
+        self.frees_locks || self.is_cancelling() || (self.trouble().is_wanted_sealed && !self.is_sealed)
     }
 
     #[inline]

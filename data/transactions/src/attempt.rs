@@ -40,7 +40,9 @@ pub enum Next {
     Answer(u64, Result<Reply, Failure>),
     /// The command has had no effect. Its next attempt needs a number of at least this.
     Retry(Box<Call>, u64),
-    /// The same for commands that ran together. Those that are marked go on apart from the others.
+    /// Its ranges are back. All that have waited for them must not begin at once, so it goes to the gate.
+    Probed(Box<Call>),
+    /// The same as a retry, for commands that ran together. Those that are marked go on apart from the others.
     Divide(Box<Call>, Vec<bool>),
     /// The home has said that it has committed, or never will.
     Resolved,
@@ -109,11 +111,12 @@ impl Attempt {
 
     pub fn begin(
         name: Name,
-        call: Box<Call>,
+        mut call: Box<Call>,
         is_doubted: impl Fn(&[u8]) -> bool,
         agenda: &mut Agenda,
     ) -> Self {
-        let doubted = Vec::from_iter(call.plan.tags().filter(|tag| is_doubted(tag)).cloned());
+        let has_probed = std::mem::take(&mut call.has_probed);
+        let doubted = Vec::from_iter(call.plan.tags().filter(|tag| !has_probed && is_doubted(tag)).cloned());
         let mut attempt = Self::new(name, call.plan.home.clone(), Some(call), Stage::Probing);
         if doubted.is_empty() {
             attempt.lock(0, agenda);
@@ -154,6 +157,11 @@ impl Attempt {
             return true;
         }
         self.stage != Stage::Deciding && !self.has_failed
+    }
+
+    /// Its home and all that it locks, unless it only probes.
+    pub fn planned_tags(&self) -> impl Iterator<Item = &Bytes> {
+        self.call.iter().filter(|_| self.stage != Stage::Probing).flat_map(|call| call.plan.tags())
     }
 
     pub fn has_call(&self) -> bool {
@@ -208,7 +216,7 @@ impl Attempt {
         self.has_failed |= result.is_err();
         match (purpose, result) {
             (Purpose::Probe, Ok(_)) if self.stage == Stage::Probing && self.awaited == 0 => {
-                self.lock(0, agenda)
+                agenda.next.extend(self.call.take().map(Next::Probed))
             }
             (Purpose::Probe, Ok(_)) => {}
             (Purpose::Probe, Err(failure)) => self.fail(failure, agenda),

@@ -37,6 +37,10 @@ impl Client {
         }
     }
 
+    pub fn submitted_ms(&self) -> Millis {
+        self.deadline_ms - self.patience_ms
+    }
+
     /// Whether nearly all of its time is left.
     pub fn is_fresh(&self, now_ms: Millis) -> bool {
         self.deadline_ms.saturating_sub(now_ms) >= self.patience_ms - self.patience_ms / LAST_PARTS
@@ -60,12 +64,19 @@ pub type Member = (Client, Vec<Op>);
 pub struct Call {
     pub clients: SmallVec<[Client; 1]>,
     pub plan: Plan,
+    /// Its doubted ranges have just answered, so its next attempt need not probe them.
+    pub has_probed: bool,
 }
 
 impl Call {
     /// Refuses a command that breaks a limit, as far as can be told without its rows.
     pub fn new(client: Client, command: Command, heat: &mut Heat) -> Result<Box<Self>, String> {
-        Ok(Self { plan: Plan::new(command, client.since, heat)?, clients: smallvec![client] }.into())
+        Ok(Self {
+            plan: Plan::new(command, client.since, heat)?,
+            clients: smallvec![client],
+            has_probed: false,
+        }
+        .into())
     }
 
     /// One transaction of commands that have no watches, and that fit in one together. It is as old as the oldest.
@@ -73,7 +84,7 @@ impl Call {
         let (clients, ops): (SmallVec<_>, Vec<_>) = members.into_iter().unzip();
         let since = clients.iter().map(|it: &Client| it.since).min().expect("it has a member");
         let ops = ops.into_iter().flatten().collect();
-        Self { plan: Plan::at(home.clone(), ops, since, heat), clients }.into()
+        Self { plan: Plan::at(home.clone(), ops, since, heat), clients, has_probed: false }.into()
     }
 
     pub fn into_members(self) -> impl Iterator<Item = Member> {

@@ -13,6 +13,7 @@
 //! driver, which asks the home to `Resolve` it.
 //!
 //! - `plan` divides a command into steps, and `heat` chooses its home.
+//! - `gate` holds a command back until its nodes' `window`s have room, or until `waits` has it refused.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
 //! - `decisions` puts several attempts' commits in one entry, and `doubts` keeps those whose fate is unknown.
 //! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
@@ -22,6 +23,7 @@ mod attempt;
 mod call;
 mod decisions;
 mod doubts;
+mod gate;
 mod heat;
 mod limits;
 mod lines;
@@ -29,20 +31,23 @@ mod parts;
 mod plan;
 mod points;
 mod reading;
+mod waits;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countersign_types::command::Command;
+use countersign_types::command::{Command, Route};
 use countersign_types::encoded::EncodedReply;
 use countersign_types::transaction::{Ask, Name, Since};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis, Now, RangeId};
+use countersign_types::{Bytes, Failure, Millis, Now, ProcessId, RangeId};
 use slab::Slab;
 
 use attempt::{Agenda, Attempt, Next, Purpose};
 use call::{Call, Client};
 use decisions::Decisions;
 use doubts::Doubts;
+use gate::{Gate, Kind, Sent, Work};
 use heat::Heat;
 use limits::*;
 use lines::Lines;
@@ -57,6 +62,9 @@ pub trait Ranges {
 
     /// Whether the range that holds this key seems to have no leader.
     fn is_doubted(&self, key: &[u8]) -> bool;
+
+    /// The node that a request for this key would go to, unless its range is doubted.
+    fn leader_of(&self, key: &[u8]) -> Option<ProcessId>;
 
     /// Where the router's map puts a key. It may be out of date.
     fn range_of(&self, key: &[u8]) -> RangeId;
@@ -77,6 +85,9 @@ pub struct Counters {
     pub locked_reads: u64,
     /// The rounds of all reads.
     pub read_rounds: u64,
+    /// The commands that have had to wait for room at a node, and those that were refused before they began.
+    pub held_back: u64,
+    pub shed: u64,
 }
 
 /// What waits for a request's result.
@@ -85,6 +96,7 @@ enum Request {
         attempt: usize,
         purpose: Purpose,
     },
+    Finish(Finish),
     Read {
         reading: usize,
         part: usize,
@@ -94,6 +106,13 @@ enum Request {
     },
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
     Forget,
+}
+
+/// Locks that it failed to free would stay until their leader named them, so it is kept to be sent again.
+struct Finish {
+    attempt: usize,
+    command: Command,
+    tries: u8,
 }
 
 #[derive(Default)]
@@ -108,6 +127,7 @@ pub struct Driver {
     /// Its own attempts, and those that it is clearing away. A hint may name a false home, so those go by both.
     driven: BTreeMap<Name, usize>,
     recovering: BTreeMap<(Name, Bytes), usize>,
+    gate: Gate,
     lines: Lines,
     decisions: Decisions,
     doubts: Doubts,
@@ -118,7 +138,9 @@ pub struct Driver {
     /// The readings that try again at the next review, and when the last one was.
     resting: Vec<usize>,
     reviewed_ms: Millis,
-    requests: Slab<Request>,
+    requests: Slab<(Request, Option<Sent>)>,
+    /// Those that go again at the next review.
+    unfinished: Vec<Finish>,
     /// The outcomes that each home is to forget, and since when the first has waited.
     finished: (BTreeMap<Bytes, Vec<Name>>, Millis),
     next: Vec<Next>,
@@ -157,7 +179,7 @@ impl Driver {
         is_batch: bool,
     ) {
         self.counters.commands += 1;
-        if self.driven.len() + self.lines.waiting + self.readings.len() >= MAX_TRANSACTIONS {
+        if self.driven.len() + self.waiting() + self.readings.len() >= MAX_TRANSACTIONS {
             return self.done.push_back((tag, Err(Failure::Overloaded)));
         }
         // An age that followed the numbers, or kept a date that was once wrong, would lose every conflict.
@@ -172,11 +194,7 @@ impl Driver {
         }
         let point_of = |range| self.points.recent(range, now.steady_ms);
         match Reading::new(client, command, |key| ranges.range_of(key), point_of) {
-            Ok(mut reading) => {
-                let progress = reading.begin();
-                let place = self.readings.insert(reading);
-                self.read_on(ranges, now, place, Some(progress));
-            }
+            Ok(reading) => self.enter(ranges, now, Work::Reading(reading.into())),
             Err(reason) => self.done.push_back((tag, Err(Failure::Invalid(reason)))),
         }
     }
@@ -190,7 +208,21 @@ impl Driver {
         result: Result<EncodedReply, Failure>,
     ) {
         let decode = |result: Result<EncodedReply, _>| result?.decode().ok_or(Failure::Unknown);
-        match self.requests.remove(request as usize) {
+        let (request, sent) = self.requests.remove(request as usize);
+        sent.into_iter().for_each(|sent| self.gate.note_result(sent, result.is_ok(), now));
+        let may_pass = |failure: &Failure| failure.is_transient() || *failure == Failure::Unknown;
+        match request {
+            Request::Finish(finish)
+                if finish.tries < FINISH_TRIES && result.as_ref().is_err_and(may_pass) =>
+            {
+                self.attempts[finish.attempt].has_failed = true;
+                self.unfinished.push(finish);
+            }
+            Request::Finish(Finish { attempt, .. }) => {
+                let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+                self.attempts[attempt].absorb(Purpose::Finish, decode(result), agenda);
+                self.carry_out(ranges, now, attempt);
+            }
             Request::Step { attempt, purpose } => {
                 let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
                 self.attempts[attempt].absorb(purpose, decode(result), agenda);
@@ -235,18 +267,23 @@ impl Driver {
         if now.steady_ms >= self.reviewed_ms + REVIEW_MS {
             self.review(ranges, now);
         }
+        while let Some(mut work) = self.gate.next(ranges) {
+            if let Work::Reading(reading) = &mut work {
+                reading.drop_points();
+            }
+            self.start(ranges, now, work);
+            self.begin(ranges, now);
+        }
         for (attempts, command, deadline_ms) in self.decisions.take() {
-            let request = self.requests.insert(Request::Decisions { attempts }) as u32;
-            ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
+            self.send(ranges, now, Request::Decisions { attempts }, command, deadline_ms);
         }
         if now.steady_ms < self.finished.1 + FORGET_AFTER_MS {
             return;
         }
         for (home, names) in std::mem::take(&mut self.finished.0) {
             for names in names.chunks(FORGOTTEN_AT_ONCE) {
-                let (request, forget) =
-                    (self.requests.insert(Request::Forget), plan::step(&home, Ask::Forget(names.to_vec())));
-                ranges.submit(now, request as u32, forget, CLEARING_PATIENCE_MS);
+                let forget = plan::step(&home, Ask::Forget(names.to_vec()));
+                self.send(ranges, now, Request::Forget, forget, now.steady_ms + CLEARING_PATIENCE_MS);
             }
         }
     }
@@ -260,6 +297,8 @@ impl Driver {
     #[inline]
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
+            && self.gate.waiting == 0
+            && self.unfinished.is_empty()
             && self.decisions.is_empty()
             && self.resting.is_empty()
             && self.finished.0.is_empty()
@@ -283,20 +322,88 @@ impl Driver {
         true
     }
 
+    /// Refuses the commands that have yet to begin, and whose callers have hung up.
+    pub fn forsake(&mut self, now: Now, has_hung_up: impl Fn(u64) -> bool) {
+        let is_forsaken =
+            |it: &Client| now.steady_ms >= it.submitted_ms() + FORSAKEN_MS && has_hung_up(it.tag);
+        let are_forsaken = |clients: &[Client]| clients.iter().all(is_forsaken);
+        let (at_gate, in_lines) = (self.gate.extract(are_forsaken), self.lines.extract(are_forsaken));
+        self.shed(at_gate, in_lines);
+    }
+
+    /// The commands that have yet to begin.
+    pub fn waiting(&self) -> usize {
+        self.gate.waiting + self.lines.waiting
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
 
     fn submit_locking(&mut self, ranges: &mut impl Ranges, now: Now, client: Client, command: Command) {
-        let call = match Call::new(client, command, &mut self.heat) {
-            Ok(call) => call,
-            Err(reason) => return self.done.push_back((client.tag, Err(Failure::Invalid(reason)))),
+        match Call::new(client, command, &mut self.heat) {
+            Ok(call) => self.enter(ranges, now, Work::Call(call)),
+            Err(reason) => self.done.push_back((client.tag, Err(Failure::Invalid(reason)))),
+        }
+        self.begin(ranges, now);
+    }
+
+    fn enter(&mut self, ranges: &mut impl Ranges, now: Now, work: Work) {
+        match self.gate.enter(ranges, work, now.steady_ms) {
+            Some(work) => self.start(ranges, now, work),
+            None => self.counters.held_back += 1,
+        }
+    }
+
+    /// For work that has passed the gate. A call only becomes due.
+    fn start(&mut self, ranges: &mut impl Ranges, now: Now, work: Work) {
+        let call = match work {
+            Work::Call(call) => call,
+            Work::Reading(mut reading) => {
+                let progress = reading.begin();
+                let place = self.readings.insert(*reading);
+                return self.read_on(ranges, now, place, Some(progress));
+            }
         };
         // One that needs a range which is down would hold up the others.
         let line = call.line().filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
         let first = if let Some(line) = line { self.lines.join(line, call) } else { Some(call) };
         self.due.extend(first.map(|call| (call, line)));
-        self.begin(ranges, now);
+    }
+
+    fn send(
+        &mut self,
+        ranges: &mut impl Ranges,
+        now: Now,
+        request: Request,
+        command: Command,
+        deadline_ms: Millis,
+    ) {
+        let load = match &request {
+            Request::Step { purpose: Purpose::Lock(_) | Purpose::Decide { .. }, .. } => {
+                Some((Kind::Planned, 1))
+            }
+            Request::Decisions { attempts } => Some((Kind::Planned, attempts.len() as u32)),
+            Request::Finish(_) => Some((Kind::Write, 1)),
+            Request::Read { .. } => Some((Kind::Read, 1)),
+            Request::Step { .. } | Request::Forget => None,
+        };
+        let sent = load.and_then(|load| self.gate.note_sent(ranges, key_of(&command), load, now.steady_ms));
+        let request = self.requests.insert((request, sent)) as u32;
+        ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
+    }
+
+    fn send_finish(&mut self, ranges: &mut impl Ranges, now: Now, finish: Finish) {
+        let (command, finish) = (finish.command.clone(), Finish { tries: finish.tries + 1, ..finish });
+        self.send(ranges, now, Request::Finish(finish), command, now.steady_ms + CLEARING_PATIENCE_MS);
+    }
+
+    fn shed(&mut self, at_gate: Vec<Work>, in_lines: Vec<Call>) {
+        for client in at_gate.iter().flat_map(Work::clients).chain(in_lines.iter().flat_map(|it| &it.clients))
+        {
+            self.counters.shed += 1;
+            self.done.push_back((client.tag, Err(Failure::Overloaded)));
+        }
     }
 
     fn read_on(&mut self, ranges: &mut impl Ranges, now: Now, place: usize, progress: Option<Progress>) {
@@ -304,10 +411,10 @@ impl Driver {
         match progress {
             Some(Progress::Send(parts)) => {
                 self.counters.read_rounds += 1;
-                let patience_ms = reading.client.deadline_ms.saturating_sub(now.steady_ms);
+                let deadline_ms = reading.client.deadline_ms;
                 for part in parts {
-                    let request = self.requests.insert(Request::Read { reading: place, part }) as u32;
-                    ranges.submit(now, request, reading.request(part), patience_ms);
+                    let command = self.readings[place].request(part);
+                    self.send(ranges, now, Request::Read { reading: place, part }, command, deadline_ms);
                 }
             }
             Some(Progress::Answer(result)) => self.done.push_back((reading.client.tag, result)),
@@ -329,7 +436,7 @@ impl Driver {
             }
             None => {}
         }
-        if reading.has_ended() {
+        if self.readings[place].has_ended() {
             self.readings.remove(place);
         }
     }
@@ -338,6 +445,9 @@ impl Driver {
         self.reviewed_ms = now.steady_ms;
         self.points.drop_old(now.steady_ms);
         self.doubts.review();
+        let (at_gate, in_lines) = (self.gate.review(now.steady_ms), self.lines.review(now.steady_ms));
+        self.shed(at_gate, in_lines);
+        std::mem::take(&mut self.unfinished).into_iter().for_each(|it| self.send_finish(ranges, now, it));
         for place in std::mem::take(&mut self.resting) {
             let progress = self.readings[place].begin();
             self.read_on(ranges, now, place, Some(progress));
@@ -364,6 +474,7 @@ impl Driver {
             let place =
                 self.attempts.insert(Attempt::begin(name, call, |tag| ranges.is_doubted(tag), agenda));
             self.attempts[place].line = line;
+            self.attempts[place].planned_tags().for_each(|tag| self.gate.expect(ranges, tag));
             self.driven.insert(name, place);
             self.follow(ranges, now, place);
         }
@@ -389,9 +500,13 @@ impl Driver {
 
     /// Does what an attempt has just asked for, and drops the attempt if it has ended.
     fn follow(&mut self, ranges: &mut impl Ranges, now: Now, place: usize) {
-        let (mut retry, mut apart) = (None, None);
-        for next in self.next.drain(..) {
+        let (mut retry, mut apart, mut probed) = (None, None, None);
+        let mut agenda = std::mem::take(&mut self.next);
+        for next in agenda.drain(..) {
             match next {
+                Next::Send(Purpose::Finish, command, _) => {
+                    self.send_finish(ranges, now, Finish { attempt: place, command, tries: 0 })
+                }
                 Next::Send(purpose, command, deadline_ms) => {
                     let may_share = matches!(purpose, Purpose::Decide { may_share: true });
                     let alone = if may_share {
@@ -400,8 +515,7 @@ impl Driver {
                         Some(command)
                     };
                     let Some(command) = alone else { continue };
-                    let request = self.requests.insert(Request::Step { attempt: place, purpose }) as u32;
-                    ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
+                    self.send(ranges, now, Request::Step { attempt: place, purpose }, command, deadline_ms);
                 }
                 Next::Answer(tag, result) => {
                     if result == Err(Failure::Unknown) {
@@ -411,6 +525,7 @@ impl Driver {
                 }
                 Next::Resolved => self.doubts.end(self.attempts[place].name, &self.attempts[place].home),
                 Next::Retry(call, floor) => retry = Some((call, floor)),
+                Next::Probed(call) => probed = Some(call),
                 Next::Divide(call, marks) => {
                     let (home, mut marks) = (call.plan.home.clone(), marks.into_iter());
                     let (marked, others) = call.into_members().partition(|_| marks.next() == Some(true));
@@ -419,6 +534,7 @@ impl Driver {
                 }
             }
         }
+        self.next = agenda;
         // Others wait behind it only while it needs its locks, and not for long.
         let attempt = &mut self.attempts[place];
         let is_leaving = !attempt.has_call() || attempt.is_slow(now.steady_ms);
@@ -444,5 +560,17 @@ impl Driver {
             self.due.push_back((call, line));
         }
         self.due.extend(apart.map(|call| (call, None)));
+        if let Some(mut call) = probed {
+            call.has_probed = true;
+            self.enter(ranges, now, Work::Call(call));
+        }
+    }
+}
+
+/// A key in the range that a request goes to.
+fn key_of(request: &Command) -> &[u8] {
+    match request.route() {
+        Route::At(key) => key,
+        _ => &[],
     }
 }

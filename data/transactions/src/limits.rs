@@ -8,6 +8,33 @@ pub const MAX_TRANSACTIONS: usize = 1 << 16;
 pub const MAX_RECOVERIES: usize = 1 << 12;
 /// How long a step that no client waits for is retried. After that a leader's hint starts it again.
 pub const CLEARING_PATIENCE_MS: Millis = 3_500;
+/// A `Finish` is sent this many times in all, each at the review after the last has failed.
+pub const FINISH_TRIES: u8 = 3;
+
+/// A node's [window](crate::window) aims to keep steps queuing for this much beyond one more of its round trips. That is enough for
+/// full batches, and well short of [`SLOW_LOCKING_MS`].
+pub const QUEUED_MS: Millis = 40;
+/// The steps that a node may have before anything is known of it, and however slow it is. Hundreds of drivers may each have the least.
+pub const FIRST_WINDOW: f32 = 256.0;
+pub const LEAST_WINDOW: f32 = 16.0;
+/// Each round trip adds this many steps, which evens out the windows of the drivers that share a node.
+pub const WINDOW_GAIN: f32 = 4.0;
+/// The base is measured afresh after this long, or so many times the target if that is more.
+pub const LEAST_PERIOD_MS: Millis = 512;
+pub const TARGETS_PER_PERIOD: Millis = 8;
+/// A lower base than this hides no queue worth draining.
+pub const DRAINED_BASE_MS: Millis = 10;
+/// A command waits at the [gate](crate::gate) for this many nodes at most. A wide one might never find room at all of its nodes at once.
+pub const MOST_QUEUES: u8 = 3;
+/// The part of its time for which a command may [wait](crate::waits) to begin. By default that is a second.
+pub const WAITING_PARTS: f32 = 2.0 / 7.0;
+/// A caller that has hung up may yet be reading its replies, so its commands are dropped only once they have waited this long.
+pub const FORSAKEN_MS: Millis = 200;
+/// Refusals are quickest when this many times as much is offered as is served.
+pub const BRISK_OVERLOAD: f32 = 3.0;
+/// What is left of those counts after each review. They halve in about 300 ms.
+pub const WAITS_FADE: f32 = 0.955;
+
 /// A `Decide` that has less than one of this many parts of its command's time left is not sent. Its client then learns
 /// that nothing was written, which is more use than an unknown outcome.
 /// By default that is longer than one wait for a lock.

@@ -13,9 +13,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use countersign_types::Millis;
 
-use crate::call::Call;
+use crate::call::{Call, Client};
 use crate::heat::Heat;
 use crate::limits::{CROWDED_TAGS, JOINING_TAGS, TOGETHER};
+use crate::waits::Waits;
 
 /// It exists for as long as some attempt is at its head.
 #[derive(Default)]
@@ -23,6 +24,9 @@ struct Line {
     calls: VecDeque<Box<Call>>,
     /// Its head's [claims](Call::claims).
     claims: Vec<u64>,
+    /// Its head has had no room for all who waited. Only then is any refused, since a head may be slow for reasons of its own.
+    is_overloaded: bool,
+    waits: Waits,
 }
 
 #[derive(Default)]
@@ -51,7 +55,7 @@ impl Lines {
 
     /// The attempt at the head has left. Returns the call that takes its place.
     pub fn advance(&mut self, line: u64, heat: &Heat, now_ms: Millis) -> Option<Box<Call>> {
-        let Line { calls, claims } = self.lines.get_mut(&line)?;
+        let Line { calls, claims, is_overloaded, waits } = self.lines.get_mut(&line)?;
         for claim in claims.drain(..) {
             if self.claimed.get(&claim) == Some(&line) {
                 self.claimed.remove(&claim);
@@ -74,11 +78,42 @@ impl Lines {
         let count = alike.map(|it| it.size(&mut tags)).take_while(fits).count().max(1);
         calls.range(..count).for_each(|call| _ = self.callers.remove(&call.clients[0].tag));
         self.waiting -= count;
+        *is_overloaded = count < calls.len();
+        waits.note_served(count);
         let next = match count {
             1 => calls.pop_front()?,
             _ => Call::of(calls.drain(..count).flat_map(|it| it.into_members()).collect(), &home, heat),
         };
         Some(self.lead(line, next))
+    }
+
+    /// Takes out those that have waited too long.
+    pub fn review(&mut self, now_ms: Millis) -> Vec<Call> {
+        let mut refused = Vec::new();
+        for Line { calls, is_overloaded, waits, .. } in self.lines.values_mut() {
+            waits.review();
+            let mut is_overdue = |call: &mut Box<Call>| {
+                *is_overloaded && waits.refuses(&call.clients[0], call.clients[0].submitted_ms(), now_ms)
+            };
+            refused.extend(std::iter::from_fn(|| calls.pop_front_if(&mut is_overdue)).map(|call| *call));
+        }
+        self.count_out(refused)
+    }
+
+    pub fn extract(&mut self, is_such: impl Fn(&[Client]) -> bool) -> Vec<Call> {
+        let mut taken = Vec::new();
+        for line in self.lines.values_mut().filter(|line| line.calls.iter().any(|it| is_such(&it.clients))) {
+            let (such, others): (VecDeque<_>, _) = line.calls.drain(..).partition(|it| is_such(&it.clients));
+            line.calls = others;
+            taken.extend(such.into_iter().map(|call| *call));
+        }
+        self.count_out(taken)
+    }
+
+    fn count_out(&mut self, calls: Vec<Call>) -> Vec<Call> {
+        calls.iter().for_each(|call| _ = self.callers.remove(&call.clients[0].tag));
+        self.waiting -= calls.len();
+        calls
     }
 
     fn lead(&mut self, line: u64, call: Box<Call>) -> Box<Call> {

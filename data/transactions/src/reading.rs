@@ -139,6 +139,16 @@ impl Reading {
         }
     }
 
+    /// One for each of its ranges.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.parts.iter().map(|part| part.ops[0].key())
+    }
+
+    /// For one that has waited to begin. Its keys would often have changed since its points.
+    pub fn drop_points(&mut self) {
+        self.parts.iter_mut().for_each(|part| part.point = None);
+    }
+
     pub fn request(&self, part: usize) -> Command {
         match self.round {
             Round::Points => self.parts[part].ask_for_point(),

@@ -6,7 +6,7 @@ use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::transaction::{Ask, TagStep, Told};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Failure, Millis, Now, RangeId};
+use countersign_types::{Failure, Millis, Now, ProcessId, RangeId};
 
 const NOW: Now = Now { steady_ms: 0, unix_ms: 5 };
 const PATIENCE_MS: Millis = 3_200;
@@ -22,6 +22,10 @@ impl Ranges for Asked {
 
     fn is_doubted(&self, _: &[u8]) -> bool {
         false
+    }
+
+    fn leader_of(&self, _: &[u8]) -> Option<ProcessId> {
+        Some(ProcessId(0))
     }
 
     fn range_of(&self, _: &[u8]) -> RangeId {
@@ -280,6 +284,10 @@ impl Ranges for Reader {
 
     fn is_doubted(&self, _: &[u8]) -> bool {
         false
+    }
+
+    fn leader_of(&self, _: &[u8]) -> Option<ProcessId> {
+        Some(ProcessId(0))
     }
 
     fn range_of(&self, key: &[u8]) -> RangeId {

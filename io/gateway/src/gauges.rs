@@ -39,6 +39,7 @@ pub struct Counts {
 pub struct Routing {
     pub counters: Counters,
     pub transactions: TransactionCounters,
+    pub transactions_waiting: usize,
     pub unsettled: usize,
     pub nodes_down: Vec<ProcessId>,
 }
@@ -78,8 +79,13 @@ impl Gauges {
         let (router, transactions) = (&dispatcher.router, dispatcher.transactions().counters().clone());
         let (counters, unsettled) = (router.counters().clone(), router.unsettled());
         let (routing, latencies) = &mut *lock(&self.routing);
-        routing[shard] =
-            Routing { counters, transactions, unsettled, nodes_down: router.nodes_down().collect() };
+        routing[shard] = Routing {
+            counters,
+            transactions,
+            transactions_waiting: dispatcher.transactions().waiting(),
+            unsettled,
+            nodes_down: router.nodes_down().collect(),
+        };
         latencies.take_from(recent);
     }
 

@@ -202,6 +202,12 @@ impl Shard {
         }
     }
 
+    /// Whether the client of the command with this tag has closed its end.
+    pub fn has_hung_up(&self, tag: u64) -> bool {
+        let slot = self.slots.all.get((tag >> u32::BITS) as usize);
+        slot.is_some_and(|slot| slot.connection.as_ref().is_none_or(|c| c.stream.has_hung_up()))
+    }
+
     #[inline]
     pub fn prefetch(&self, tag: Option<u64>) {
         if let Some(tag) = tag

@@ -169,12 +169,19 @@ impl Stats {
                 "reads_across_tags_locked",
                 routing.iter().map(|it| it.transactions.locked_reads).sum::<u64>(),
             )
+            .field("transactions_waiting", routing.iter().map(|it| it.transactions_waiting).sum::<usize>())
+            .field("transactions_held_back", routing.iter().map(|it| it.transactions.held_back).sum::<u64>())
             .field("transactions_restarted", routing.iter().map(|it| it.transactions.retries).sum::<u64>())
             .field("transactions_recovered", routing.iter().map(|it| it.transactions.recoveries).sum::<u64>())
             .field("redirects", sum(|it| it.redirects))
             .field("redirects_refused", sum(|it| it.redirects_refused))
             .field("timeouts", sum(|it| it.timeouts))
-            .field("failed_overloaded", sum(|it| it.overloaded) + shards.refused)
+            .field(
+                "failed_overloaded",
+                sum(|it| it.overloaded)
+                    + shards.refused
+                    + routing.iter().map(|it| it.transactions.shed).sum::<u64>(),
+            )
             .field("failed_unavailable", sum(|it| it.unavailable))
             .field("failed_unknown", sum(|it| it.unknown))
             .field("nodes_lost", routing.iter().map(|it| it.counters.nodes_lost).max().unwrap_or(0))

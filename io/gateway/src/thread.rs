@@ -91,6 +91,7 @@ impl Thread {
                 (self.shard.service.lag_ms / 2).max(now.steady_ms - self.next_sweep_ms);
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.shard.sweep(now.steady_ms, |tag| self.dispatcher.is_in_doubt(now, tag));
+            self.dispatcher.forsake(now, |tag| self.shard.has_hung_up(tag));
             self.gauges.post_routing(self.number, &self.dispatcher, &mut self.shard.latencies);
         }
         self.shard.now_us = self.started.elapsed().as_micros() as u32;

@@ -10,7 +10,7 @@ use countersign_types::disk::Space;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::transaction::{Ask, Mode, Name, Resolved, Since, Told};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis, Now, RangeId, Span, codec, keys};
+use countersign_types::{Bytes, Failure, Millis, Now, ProcessId, RangeId, Span, codec, keys};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -51,6 +51,10 @@ impl Ranges for Mail<'_> {
 
     fn is_doubted(&self, _: &[u8]) -> bool {
         self.is_doubting
+    }
+
+    fn leader_of(&self, _: &[u8]) -> Option<ProcessId> {
+        Some(ProcessId(0))
     }
 
     /// Some drivers' maps have one range, and others several. All may be wrong.

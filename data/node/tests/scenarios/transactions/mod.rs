@@ -5,6 +5,7 @@ mod contention;
 mod down_ranges;
 mod known_issues;
 mod locked_keys;
+mod overload;
 mod reads;
 mod rebuilds;
 mod recovery;

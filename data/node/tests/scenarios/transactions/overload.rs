@@ -1,0 +1,156 @@
+//! More payments than the nodes can take. Each node takes only so many of the routers' writes in a tick, and the rest queue for it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use countersign_types::machine::TICK_MS;
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use super::*;
+
+const WRITES_PER_TICK: isize = 25;
+/// What three nodes can serve of payments with two legs, each of which takes about four writes.
+const PEAK_PER_TICK: usize = 18;
+
+struct Link {
+    /// With the time at which each arrives.
+    queue: VecDeque<(Millis, Sent)>,
+    writes_per_tick: isize,
+    credit: isize,
+}
+
+struct Payment {
+    sent_ms: Millis,
+    /// How long it took.
+    result: Option<(Millis, Result<(), Failure>)>,
+}
+
+struct Crowd {
+    cluster: Cluster,
+    links: BTreeMap<ProcessId, Link>,
+    delay_ms: Millis,
+    legs: usize,
+    /// One leg in three is of so many customers, unless it is 0.
+    busy_customers: u32,
+    random: Random,
+    payments: Vec<Payment>,
+}
+
+#[derive(Debug)]
+struct Figures {
+    served: usize,
+    failed: usize,
+    p99_ms: Millis,
+    refusals_p99_ms: Millis,
+}
+
+fn writes_in(sent: &Sent) -> Option<isize> {
+    let Message::Client(ClientMessage::Writes { writes, .. }) = &sent.message else { return None };
+    Some(writes.iter().count() as isize)
+}
+
+impl Crowd {
+    fn new(nodes: usize, seed: u64) -> Self {
+        let mut cluster = Cluster::new(nodes, 4 * nodes);
+        cluster.log_bytes = 64 << 20;
+        cluster.lose(|sent| writes_in(sent).is_some());
+        let link = || Link { queue: VecDeque::new(), writes_per_tick: WRITES_PER_TICK, credit: 0 };
+        let links = cluster.with_role(Role::Node).into_iter().map(|node| (node, link())).collect();
+        let random = Random::seed_from_u64(seed);
+        Self { cluster, links, delay_ms: 0, legs: 2, busy_customers: 0, random, payments: Vec::new() }
+    }
+
+    fn customer(&mut self) -> countersign_types::Bytes {
+        let is_busy = self.busy_customers > 0 && self.random.random_ratio(1, 3);
+        let number = self.random.random_range(0..if is_busy { self.busy_customers } else { u32::MAX });
+        bytes(&format!("k{:09}-{number}", number as usize % self.cluster.map().range_count()))
+    }
+
+    fn pay(&mut self) {
+        let keys = Vec::from_iter((0..self.legs).map(|_| self.customer()));
+        let (now, tag) = (self.cluster.now, self.payments.len());
+        let steps =
+            keys.into_iter().map(|key| Step { key, kind: StepKind::Adjust { delta: 1, floor: Some(0) } });
+        self.payments.push(Payment { sent_ms: now.steady_ms, result: None });
+        self.cluster.dispatcher(tag % 2).submit_across(now, tag as u64, atomic(Vec::from_iter(steps)));
+    }
+
+    /// Returns the numbers of the payments that it has offered.
+    fn run(&mut self, duration_ms: Millis, per_tick: usize) -> Range<usize> {
+        let first = self.payments.len();
+        for _ in 0..duration_ms / TICK_MS {
+            (0..per_tick).for_each(|_| self.pay());
+            self.cluster.run(TICK_MS);
+            self.links.values_mut().for_each(|link| link.credit = link.credit.min(0) + link.writes_per_tick);
+            while self.deliver() {}
+            self.cluster.history.clear();
+            let now = self.cluster.now;
+            for router in 0..2 {
+                while let Some((tag, result)) = self.cluster.dispatcher(router).poll_done(now) {
+                    let payment = &mut self.payments[tag as usize];
+                    payment.result = Some((now.steady_ms - payment.sent_ms, result.map(drop)));
+                }
+            }
+        }
+        first..self.payments.len()
+    }
+
+    /// Returns whether any node has taken anything.
+    fn deliver(&mut self) -> bool {
+        let (now_ms, mut taken) = (self.cluster.now_ms(), Vec::new());
+        for sent in self.cluster.lost.drain(..) {
+            self.links.get_mut(&sent.to).unwrap().queue.push_back((now_ms + self.delay_ms, sent));
+        }
+        for Link { queue, credit, .. } in self.links.values_mut() {
+            while let Some((_, sent)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= now_ms && *credit > 0) {
+                *credit -= writes_in(&sent).unwrap();
+                taken.push(sent);
+            }
+        }
+        self.cluster.deliver_again(&taken);
+        self.cluster.deliver_all();
+        !taken.is_empty()
+    }
+
+    fn figures(&self, numbers: Range<usize>, is_such: impl Fn(&Payment) -> bool) -> Figures {
+        let results = self.payments[numbers].iter().filter(|it| is_such(it));
+        let results = results.map(|it| it.result.clone().expect("it has had its time"));
+        let (served, failed): (Vec<_>, Vec<_>) = results.partition(|(_, result)| result.is_ok());
+        let p99_ms = |results: &[(Millis, _)]| {
+            let mut times = Vec::from_iter(results.iter().map(|it| it.0));
+            times.sort_unstable();
+            times.get(times.len() * 99 / 100).copied().unwrap_or(0)
+        };
+        let (p99_ms, refusals_p99_ms) = (p99_ms(&served), p99_ms(&failed));
+        let figures = Figures { served: served.len(), failed: failed.len(), p99_ms, refusals_p99_ms };
+        println!("{figures:?}");
+        figures
+    }
+
+    /// Offers three times the peak, and then 60% of it.
+    fn bears_overload(&mut self, peak_per_tick: usize) {
+        let usual = peak_per_tick * 3 / 5;
+        self.run(1_000, usual);
+        let before = self.run(1_000, usual);
+        self.run(3_000, 3 * peak_per_tick);
+        let during = self.run(3_000, 3 * peak_per_tick);
+        self.run(3_000, usual);
+        let after = self.run(1_000, usual);
+        self.run(4_000, 0);
+        let failures = self.payments.iter().filter_map(|it| it.result.clone()?.1.err());
+        let is_true_refusal = failures.into_iter().all(|it| it == Failure::Overloaded);
+        let [before, during, after] = [before, during, after].map(|it| self.figures(it, |_| true));
+        assert!(during.served * 5 >= 4 * peak_per_tick * (3_000 / TICK_MS as usize), "{during:?}");
+        assert!(is_true_refusal && during.refusals_p99_ms < 1_000, "{during:?}");
+        assert!(
+            before.failed + after.failed == 0 && after.p99_ms <= 2 * before.p99_ms + TICK_MS,
+            "{after:?}"
+        );
+    }
+}
+
+#[test]
+fn at_three_times_the_peak_most_of_the_peak_is_served_and_the_rest_refused_soon() {
+    Crowd::new(3, 1).bears_overload(PEAK_PER_TICK);
+}
