@@ -18,6 +18,7 @@ pub fn run(drill: &Drill, options: &Options) -> Result<Outcome> {
     let mut rig = Rig::open(options)?;
     ensure!(!rig.statuses()?.is_empty(), "no approver answers; is the cluster running?");
     rig.settle()?;
+    countersign_testkit::watch_for_standstills();
     let load = if options.no_load { None } else { Some(start_load(&mut rig)?) };
 
     if options.with_approver {
