@@ -16,6 +16,7 @@
 - [Checking the promises from outside](decisions/checking-promises.md). A record of clients' traffic, judged from outside.
 - [Model-checking the real Raft, and planting bugs from outside](decisions/checking-the-real-raft.md). A model check of the product's code, and mutations.
 - [Checking answers from two copies](decisions/checking-two-copies.md). Alterations without exemptions, and why kin wait for a third copy. **Later reversed in part.** Kin are gone.
+- [Checks that a stalled machine could fail](decisions/checks-and-the-clock.md). Bounds on time are held in simulated time, and on real processes without the machine's measured standstills.
 - [The time that every check takes](decisions/ci-time.md). Steps side by side. **Later reversed in part.** Test programs now run side by side too.
 - [Drills, and what they found](decisions/drills.md). How a drill knows what it achieved.
 - [The real log and store on faked sectors](decisions/faked-sectors.md). One file interface, a file system in memory, and a scheduler that runs one thread at a time. One mode of the cluster's simulator runs on them.

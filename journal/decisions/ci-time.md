@@ -26,3 +26,21 @@ cores. The three steps that use it run side by side, each with one cluster at a 
 - **Thin link-time optimisation.** The independent check should judge the program that users build.
 - **Running test programs side by side,** or the last three steps beside them. The fault tests and drills already run a
   cluster for every four cores, and would be starved.
+
+## Again, at 1,900 s
+
+At `99e6cc69` a cold run took 1,900 s and a warm one 1,415. No record of the steps' times was kept, so this order comes from reading what waited for what. **Its gain had not been measured when it was written.** A run now ends with a table of each step's start and end.
+
+| Step | It waited for | Now |
+|---|---|---|
+| The cold build of the tests | The lints: two runs of clippy, and the planted bugs' check | Beside them. The lints have a target folder of their own, since Cargo locks one |
+| Installing cargo-nextest | The lints and the tests' libraries, and all tests waited for it | Starts first |
+| The seeds, which take every core | The optimised programs | Start when the tests are built |
+| The count of copied bytes, which has a build of its own, and the install from packages | All Rust tests | Beside the seeds |
+| The scripts of open bugs, which take up to 300 s each | Everything, with most cores idle during the longest | Beside the seeds. No outcome of theirs fails a run |
+
+So one crowded stretch holds all that cannot fail for want of a core. The tests with clusters follow it, and have the same neighbours as before. The price is that an open bug's script now more often fails its set-up, so read those outcomes from `.ci/bugs --open` run alone.
+
+We did not put the short scripts beside the clients and the promises, or start more than eight clusters at once. Either would crowd checks that have bounds on time.
+
+A failed step no longer ends the run, and neither does a failed check within `lint`, `clients` or `console`. Two steps could also start `apt` at once, which fails the second, so they now take turns.

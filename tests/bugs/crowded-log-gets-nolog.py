@@ -18,6 +18,8 @@ isolate()
 KEYS = int(os.environ.get("KEYS", "100"))
 # The crowd has 0.6 s to spare, and the first 0.15 s of a standstill are not measured.
 FATAL_STANDSTILL = 0.35
+# The lines of the writes that it failed are still ahead of the next round.
+AFTERMATH = 4
 
 with Cluster(nodes=3, racks=3, ranges=2) as c:
     restart_on_slow_log(c)
@@ -31,7 +33,7 @@ with Cluster(nodes=3, racks=3, ranges=2) as c:
         while now() < end:
             sent = now()
             reply = str(conn("MSET", *words)).split()[0]
-            is_excused = reply != "b'OK'" and standstills.since(sent) >= FATAL_STANDSTILL
+            is_excused = reply != "b'OK'" and standstills.since(sent - AFTERMATH) >= FATAL_STANDSTILL
             replies.append("starved" if is_excused else reply)
             time.sleep(0.05)
 

@@ -1,0 +1,49 @@
+# Checks that a stalled machine could fail
+
+> **Checking.** Bounds on time are held in simulated time, and on real processes without the machine's measured standstills.
+
+## The problem
+
+CI refused a good commit when one turn took 53 ms of the 50 allowed. `crowded-log-gets-nolog` failed after any stall of 0.8 s, and a dozen other checks compared the wall clock with 2 or 10 s. A run takes half an hour. Those bounds are promises, so none could be raised or dropped.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Higher limits, or a second try | No. Both hide a real failure that comes only sometimes |
+| Simulated time alone | It cannot fail by chance, but has no sockets, threads or real disk. Used, but not alone |
+| Counting instructions | The best measure of a turn, but `perf` finds no counter in our virtual machines. Valgrind counts a run, not a turn |
+| **Counting what the time stood for** | Used where there is such a thing: a thread's sleeps, and a slow liar's answers |
+| **The least of five identical trials** | Used for a turn's processor time. A machine can only add to it, so it would have to stall the same turn five times |
+| **Leaving out measured standstills** | Used on real processes. A thread sleeps 50 ms and syncs a byte, and whatever a lap takes beyond 250 ms does not count |
+
+A request may also fail if the machine stood still for 2 s of its 4, since it then had less time than a failover may take.
+
+## Each check, and the fault that failed it
+
+| Check | Planted | Result |
+|---|---|---|
+| `spare`, `images` and `proofs`, on real processes | Nodes wait 2.2 s longer for a silent peer | 2.69, 2.71 and 2.02 s |
+| Their twins in `promised_times` and `stops`, and the rolling restart's | The same | All four fail, with waits of 2,060 to 2,600 ms in `promised_times` |
+| `memory`'s stuck ranges | Each node sleeps for 2.5 s now and then | 2.53 s |
+| Its twin | A node with a copy that may not vote hears no one | A request fails |
+| `no_message_makes_a_long_turn` | A loop on each large message | 56 ms, where the longest is otherwise 9 |
+| The crowded log, and its twin | Short commands wait outside the log | 18 of 940 writes fail, and the twin fails after 3,760 ms |
+| A wake within a turn | The wake is forgotten | 1,001 sleeps |
+| A slow approver | No one is hurried | 10 answers awaited |
+| The drills' 10 s | Approvers hide an alert for 11 s | "was reported late", with no standstill |
+
+The other way round, we stopped `memory`'s test and all its processes for 3 s. By the wall clock it failed with 3.04 s, and now it passes.
+
+## Wrong guesses
+
+- That reading a whole batch of notes in one turn would make a long one. It took 11 ms, since a batch's items are bounded too. The scenario failed only on its check that notes take several turns.
+- That a standstill fails only the writes that wait through it. After 1.2 s, the crowded log refused 190, and then 6 more. We take those to have waited behind the refused writes' lines, and the script now looks 4 s further back.
+- That two tests caught the planted bug `call-any-tail-a-fork`. One of them passes with it, which a wide filter hid. The bug now names the other.
+
+## What is left
+
+- A machine that is slow throughout, or that stalls only a cluster's cores, shows no standstill and can still fail a bound on real processes.
+- A cluster that stalls the disk by its own writing is excused for that time, and no scenario has a real disk.
+- The flood from twelve links on real processes now allows each victim two long turns, where it allowed none. The scenario allows none, at half the limit, but has no links. A rare long turn that only links cause would pass both.
+- Checks that need one command to succeed at its first try still fail after a standstill of about 4 s. `tests.promises` and the second adversary still judge their 10 s by the wall clock.
