@@ -17,7 +17,7 @@ CI refused a good commit when one turn took 53 ms of the 50 allowed. `crowded-lo
 | **The least of five identical trials** | Used for a turn's processor time. A machine can only add to it, so it would have to stall the same turn five times |
 | **Leaving out measured standstills** | Used on real processes. A thread sleeps 50 ms and syncs a byte, and whatever a lap takes beyond 250 ms does not count |
 
-A request may also fail if the machine stood still for 2 s of its 4, since it then had less time than a failover may take.
+A request may also fail if the machine stood still for 2 s or more, during its wait or in the 4 s before. The first leaves it less time than a failover may take.
 
 ## Each check, and the fault that failed it
 
@@ -31,6 +31,9 @@ A request may also fail if the machine stood still for 2 s of its 4, since it th
 | The crowded log, and its twin | Short commands wait outside the log | 18 of 940 writes fail, and the twin fails after 3,760 ms |
 | A wake within a turn | The wake is forgotten | 1,001 sleeps |
 | A slow approver | No one is hurried | 10 answers awaited |
+| The flood on real processes | The same loop on large messages | A router's key makes three or more long turns |
+| The rolling restart on real processes | Nodes stop abruptly, and failover takes 5 s longer | One write is `UNKNOWN` |
+| `answers`' report within 2 s | Approvers hide an alert for 11 s | 11.05 s |
 | The drills' 10 s | Approvers hide an alert for 11 s | "was reported late", with no standstill |
 
 The other way round, we stopped `memory`'s test and all its processes for 3 s. By the wall clock it failed with 3.04 s, and now it passes.
@@ -39,6 +42,7 @@ The other way round, we stopped `memory`'s test and all its processes for 3 s. B
 
 - That reading a whole batch of notes in one turn would make a long one. It took 11 ms, since a batch's items are bounded too. The scenario failed only on its check that notes take several turns.
 - That a standstill fails only the writes that wait through it. After 1.2 s, the crowded log refused 190, and then 6 more. We take those to have waited behind the refused writes' lines, and the script now looks 4 s further back.
+- The same for the rolling restart. After 5 s with every process stopped, the first 64 requests were refused. In a second run 72 were, and those we timed within 4 ms. Why a router refuses at once on waking was not traced. The load now looks 4 s back too.
 - That two tests caught the planted bug `call-any-tail-a-fork`. One of them passes with it, which a wide filter hid. The bug now names the other.
 
 ## What is left

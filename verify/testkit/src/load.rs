@@ -21,6 +21,8 @@ const PORCUPINE_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PROBLEMS_KEPT: usize = 20;
 /// A router gives up on a request after 4 s. With this much of that lost, it had less than a failover may take.
 const FATAL_STANDSTILL: Duration = Duration::from_secs(2);
+/// Processes that wake from such a standstill may refuse the first requests after it. It counts if it fell in this time before one.
+const AFTERMATH: Duration = Duration::from_secs(4);
 
 /// The `index`th of `count` keys that lie evenly over the ranges that `dev` starts with.
 pub fn spread_key(index: usize, count: usize, name: &str) -> String {
@@ -59,7 +61,7 @@ pub struct Counts {
     pub refused: u64,
     /// Writes that may have happened.
     pub unknown: u64,
-    /// Of those two, the ones during which the machine itself stood still for half of a request's time.
+    /// Of those two, the ones during or just before which the machine itself stood still for half of a request's time.
     pub starved: u64,
     /// The longest wait for a reply, without the time that the machine stood still.
     pub slowest: Duration,
@@ -347,7 +349,7 @@ impl Shared {
 
     fn after_failure(&self, sent: Instant) -> MutexGuard<'_, Counts> {
         let mut counts = lock(&self.counts);
-        counts.starved += u64::from(stood_still_since(sent) >= FATAL_STANDSTILL);
+        counts.starved += u64::from(stood_still_since(sent - AFTERMATH) >= FATAL_STANDSTILL);
         counts
     }
 
