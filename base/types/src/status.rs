@@ -126,6 +126,9 @@ pub struct NodeStatus {
     pub name: String,
     pub rack: String,
     pub site: Option<String>,
+    /// Never sent. A tool sets it from its own charter: to the number of the node's cell, if it has one.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub cell: Option<Option<u16>>,
     pub state: NodeState,
     /// Voting copies, by the map.
     pub copies: u32,

@@ -284,6 +284,7 @@ impl View<'_> {
                 name: member.name.clone(),
                 rack: member.rack.clone(),
                 site: charter.site(id).map(str::to_owned),
+                cell: None,
                 state: match member.standing {
                     _ if map.is_dead(id) => NodeState::Dead,
                     _ if !is_healthy => NodeState::Suspect,

@@ -19,6 +19,8 @@ pub const FORMER_KEYS: usize = 2 * MAX_MEMBERS;
 /// A member's site is found by looking through all of them.
 pub const MAX_SITES: usize = 16;
 pub const MAX_WEIGHT: u32 = 1_000_000;
+/// That of all nodes together, in the hundredths that cells count in.
+pub const MAX_CELL_WEIGHT: u64 = 100 * MAX_WEIGHT as u64 * MAX_MEMBERS as u64;
 
 /// A rack's 18,000 repairs fit in five batches, and no batch holds up an event loop for long.
 pub const MAX_BATCH_COMMANDS: usize = 4_096;
@@ -72,6 +74,8 @@ pub const MAX_PASSED_OVER: usize = 16;
 pub const ENDED_HOLD_MS: Millis = DAY_MS;
 /// R9: the share of nodes that may be dead without operators' leave, unless two racks hold more.
 pub const DEAD_PERCENT: usize = 15;
+/// How many deaths a cell repairs by itself, unless two of its racks hold more. Further ones send ranges to other cells.
+pub const DEATHS_WITHIN_CELL: usize = 4;
 
 /// The cluster's budget of splits that ranges ask for. A minute's worth may come at once.
 pub const SPLITS_PER_MINUTE: u32 = 1_200;

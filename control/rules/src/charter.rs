@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_types::charter::{UnknownRules, usual_keep_feed_ms};
+use countersign_types::charter::{Cells, Shortage, UnknownRules, least_cell_size, usual_keep_feed_ms};
 use countersign_types::keys::{MAX_KEY_BYTES, group};
 use countersign_types::{Charter, Feature, Genesis, Limits, Member, Role, RulesVersion, Standing};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{APPROVERS, FORMER_KEYS, MAX_MEMBERS, MAX_SITES, MAX_WEIGHT};
+use crate::bounds::{
+    APPROVERS, FORMER_KEYS, MAX_CELL_WEIGHT, MAX_MEMBERS, MAX_SITES, MAX_WEIGHT, MIN_VOTERS,
+};
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -85,6 +87,22 @@ pub enum CharterError {
     TooManySites(usize),
     #[error("{0} is not a reader, so it cannot be a feeder")]
     NotAReader(String),
+    #[error(
+        "cell {0} must come after those of lower numbers, have a weight from 1 to {MAX_CELL_WEIGHT}, and list only \
+         nodes that are in no other cell"
+    )]
+    BadCell(u16),
+    #[error("node {0} is in no cell, but other nodes are")]
+    NoCell(String),
+    #[error("cell {cell} has too few {shortage} to hold ranges safely; choose a larger cell size")]
+    UnfitCell { cell: u16, shortage: Shortage },
+    #[error("cells of {size} nodes are too small; the least is {least}, and about 15 is usual")]
+    CellSize { size: u16, least: usize },
+    #[error(
+        "a running cluster can neither be given its first cells nor lose them, since nearly every copy would be ordered \
+         to move at once; only a new cluster gets cells"
+    )]
+    CellsAtOnce,
 }
 
 /// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
@@ -139,7 +157,7 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     if nodes < usize::from(copies) {
         return Err(CharterError::TooFewNodes { copies, nodes });
     }
-    Ok(())
+    check_cells(charter)
 }
 
 /// How many of its newest former keys a member of each role must still list in the next charter. A feeder's verify its archive
@@ -156,6 +174,9 @@ pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), Charter
     next.rules.check_known()?;
     if next.rules < current.rules {
         return Err(CharterError::RulesLowered(current.rules));
+    }
+    if current.cells().is_empty() != next.cells().is_empty() {
+        return Err(CharterError::CellsAtOnce);
     }
     let kept = former_keys_kept(current);
     for (index, was) in current.members.iter().enumerate() {
@@ -252,6 +273,40 @@ fn check_sites(charter: &Charter) -> Result<(), CharterError> {
         }
     }
     Ok(())
+}
+
+/// A size that is too small for five copies is taken, since cells are then dealt larger.
+pub fn check_cell_size(size: u16) -> Result<(), CharterError> {
+    let least = least_cell_size(MIN_VOTERS as u8);
+    if usize::from(size) < least { Err(CharterError::CellSize { size, least }) } else { Ok(()) }
+}
+
+fn check_cells(charter: &Charter) -> Result<(), CharterError> {
+    let cells @ Cells { size, held_back, list } = &charter.seventh.cells;
+    if *cells == Cells::default() {
+        return Ok(());
+    }
+    if *held_back > 0 {
+        return Err(CharterError::BeyondRules(charter.rules));
+    }
+    check_cell_size(*size)?;
+    let (mut placed, mut last) = (BTreeSet::new(), None);
+    for cell in list {
+        let is_node = |id| charter.member(id).is_some_and(|member| member.role == Role::Node);
+        if last.replace(cell.number) >= Some(cell.number)
+            || !(1..=MAX_CELL_WEIGHT).contains(&cell.weight)
+            || !cell.nodes.iter().all(|&id| is_node(id) && placed.insert(id))
+        {
+            return Err(CharterError::BadCell(cell.number));
+        }
+    }
+    let mut active =
+        charter.serving().filter(|(_, it)| it.role == Role::Node && it.standing == Standing::Active);
+    if let Some((_, node)) = active.find(|(id, _)| !placed.contains(id)) {
+        return Err(CharterError::NoCell(node.name.clone()));
+    }
+    let unfit = charter.unfit_cell();
+    unfit.map_or(Ok(()), |(cell, shortage)| Err(CharterError::UnfitCell { cell: cell.number, shortage }))
 }
 
 fn listens(member: &Member) -> bool {

@@ -44,7 +44,8 @@ mod whole;
 
 pub use blame::{reconsider, verdict_at_head};
 pub use charter::{
-    CharterError, check_charter, check_genesis, check_name, check_succession, former_keys_kept, is_boundary,
+    CharterError, check_cell_size, check_charter, check_genesis, check_name, check_succession,
+    former_keys_kept, is_boundary,
 };
 pub use edit::UndoLog;
 pub use entries::merges::{Hindrance, check_operator_merge, check_unpin};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use countersign_types::charter::Cell;
 use countersign_types::command::Route;
 use countersign_types::order::{Cause, Order, Seat, Shape, Task, Voters};
 use countersign_types::{
@@ -136,6 +137,7 @@ impl Map {
         self.charter_hash = Hash::of("map-charter", &self.charter);
         self.layout = Layout::new(&self.charter, |node| self.state.liveness.is_dead(node));
         self.ranges.set_members(self.charter.members.len());
+        self.ranges.regroup(&self.layout);
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -276,6 +278,11 @@ impl Map {
     /// The nodes that the range may place copies on, best first.
     pub fn window(&self, id: RangeId) -> Nodes {
         self.ranges.get(id).map_or_else(Nodes::new, |range| range.window(&self.layout))
+    }
+
+    /// The cell that the range's seed picks, if the cluster has cells.
+    pub fn home(&self, id: RangeId) -> Option<&Cell> {
+        self.charter.cells().get(self.layout.cell_for(self.ranges.get(id)?.seed))
     }
 
     /// Whether two of the range's voters stand in one rack. A retired one stands nowhere.

@@ -1,5 +1,7 @@
 //! How many copies a node should hold, and how many ranges two nodes should have in common.
 //!
+//! With cells, both are counted within the node's own. How many ranges a cell has is up to their seeds.
+//!
 //! Both ends of an open move count toward each. Otherwise moves that are ordered and later abandoned could
 //! make room for others.
 
@@ -28,9 +30,11 @@ impl Shares<'_> {
     }
 
     /// The most copies that a node may be given while another has room. Deaths do not raise it, since the node
-    /// would keep what it gained when the dead return.
+    /// would keep what it gained when the dead return. But two deaths would put a whole cell over that, and a cap that
+    /// all have passed restrains nobody. So there it is never below what makes a node full.
     pub fn cap(self, node: ProcessId) -> u32 {
-        self.share_with_slack(node, CAP_PERCENT, true)
+        let full = self.layout.has_cells().then(|| self.share_with_slack(node, FULL_PERCENT, false));
+        self.share_with_slack(node, CAP_PERCENT, true).max(full.unwrap_or(0))
     }
 
     pub fn in_common(self, a: ProcessId, b: ProcessId) -> u32 {
@@ -80,7 +84,11 @@ impl Shares<'_> {
     }
 
     /// A percentage of what chance gives: each of a node's copies has its fellows spread over the other racks.
+    /// Nodes of different cells share only ranges that are on their way from one to the other.
     fn pair_share(self, a: ProcessId, b: ProcessId, percent: u64) -> u32 {
+        if self.layout.cell_of(a) != self.layout.cell_of(b) {
+            return 0;
+        }
         if self.layout.has_sites() {
             return self
                 .pair_share_across_sites(a, b, percent)
@@ -96,11 +104,20 @@ impl Shares<'_> {
 
     /// The fellows that the copies of `a` have in other sites are spread over all the copies there.
     fn pair_share_across_sites(self, a: ProcessId, b: ProcessId, percent: u64) -> u32 {
-        let count = self.ranges.routes().len();
+        let count = self.ranges_in_cell_of(a).max(1);
         let (ranges, here) = (count as u128, u128::from(self.layout.pool(a, count, false).0));
         let all = ranges * self.layout.copies as u128;
         let fellows = u128::from(self.share(a, 100)) * (all - here.max(ranges)).max(ranges) / ranges;
         (fellows * u128::from(self.share(b, percent)) / (all - here).max(ranges)) as u32
+    }
+
+    /// By the copies that its nodes will hold once every open move is done. Without cells, all ranges.
+    pub fn ranges_in_cell_of(self, node: ProcessId) -> usize {
+        if !self.layout.has_cells() {
+            return self.ranges.routes().len();
+        }
+        let copies = self.layout.cell_of(node).map_or(0, |cell| self.ranges.index().in_cells[cell]);
+        (copies as usize).div_ceil(self.layout.copies)
     }
 
     fn share_with_slack(self, node: ProcessId, percent: u64, with_dead: bool) -> u32 {
@@ -109,7 +126,7 @@ impl Shares<'_> {
     }
 
     fn share_among(self, node: ProcessId, percent: u64, with_dead: bool) -> u32 {
-        let (copies, total_weight) = self.layout.pool(node, self.ranges.routes().len(), with_dead);
+        let (copies, total_weight) = self.layout.pool(node, self.ranges_in_cell_of(node), with_dead);
         (copies * self.layout.weight(node) * percent / (100 * total_weight.max(1))) as u32
     }
 }

@@ -234,9 +234,13 @@ impl Testbed {
         self.testify(QUORUM, Testimony { heard: self.incarnations(nodes), ..Testimony::default() })
     }
 
+    /// The cells follow the nodes, unless the edit lists others.
     pub fn amendment(&self, edit: impl FnOnce(&mut Charter)) -> Endorsed<Charter> {
         let mut charter = self.map.charter().successor();
         edit(&mut charter);
+        if charter.cells() == self.map.charter().cells() {
+            charter.follow_cells(self.map.charter());
+        }
         self.endorse(charter)
     }
 

@@ -5,11 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
+use countersign_rules::CharterError;
 use countersign_types::{Charter, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
 
 use super::rotation::with_key;
 use crate::setup::inventory::Entries;
-use crate::setup::limits::{LimitChanges, Time};
+use crate::setup::limits::{LimitChanges, Time, parse_cell_size};
 use crate::upkeep::selection::{Selection, serving};
 
 #[derive(Debug, clap::Subcommand)]
@@ -55,6 +56,12 @@ pub enum Amendment {
         /// Such as east=r1,r2. A process that has no rack goes by its name. No site before the = takes theirs away
         #[arg(required = true, value_name = "SITE=RACK,...")]
         sites: Vec<String>,
+    },
+    /// Deal the nodes into cells of another size. Each node that changes its cell gives up all its copies
+    Cells {
+        /// Nodes in a cell [default: 15, or 30 with sites]
+        #[arg(long, alias = "cell-size", value_name = "N", value_parser = parse_cell_size)]
+        size: Option<u16>,
     },
     /// Keep nodes from being declared dead during maintenance
     Hold {
@@ -149,6 +156,10 @@ impl Amendment {
                 member.weight = weight.unwrap_or(member.weight);
             }
             Self::Sites { sites } => assign_sites(&mut next, sites)?,
+            Self::Cells { size } => {
+                ensure!(!was.cells().is_empty(), CharterError::CellsAtOnce);
+                next.seventh.cells.size = size.unwrap_or(was.usual_cell_size());
+            }
             Self::Hold { nodes, time: Time(time_ms) } => {
                 let until_ms =
                     if *time_ms == 0 { 0 } else { countersign_net::now().unix_ms.saturating_add(*time_ms) };

@@ -78,6 +78,7 @@ impl Steps {
     fn add(&mut self, edit: impl FnOnce(&mut Charter)) {
         let (unchanged, mut next) = (self.last().successor(), self.last().successor());
         edit(&mut next);
+        next.follow_cells(self.last());
         self.0.extend((next != unchanged).then_some(next));
     }
 }

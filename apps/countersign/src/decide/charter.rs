@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use countersign_credentials::CharterFile;
+use countersign_types::charter::Cell;
 use countersign_types::{Charter, Member, Role};
 use serde_json::json;
 
@@ -81,4 +82,13 @@ pub fn show(charter: &Charter) {
         [name, word(&role), word(&standing), place(charter.site(id), &rack), address, weight, key.to_string()]
     };
     say_table(["NAME", "ROLE", "STANDING", "RACK", "ADDRESS", "WEIGHT", "KEY"], charter.serving().map(row));
+    if !charter.cells().is_empty() {
+        let row = |cell: &Cell| {
+            let serving = cell.nodes.iter().filter(|&&node| charter.role(node).is_some());
+            let names = Vec::from_iter(serving.map(|&node| charter.name(node)));
+            [cell.number.to_string(), cell.weight.to_string(), names.join(" ")]
+        };
+        say(format_args!("\ncells of about {} nodes:", charter.seventh.cells.size));
+        say_table(["CELL", "WEIGHT", "NODES"], charter.cells().iter().map(row));
+    }
 }

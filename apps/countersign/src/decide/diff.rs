@@ -1,6 +1,7 @@
 //! The difference between two charters, in words. Every field is taken apart by name, so that a new one
 //! cannot be left out of what operators see.
 
+use countersign_types::charter::{Cell, Cells};
 use countersign_types::{Charter, Member, ProcessId, PublicKey};
 
 use crate::output::{date, plain, word};
@@ -71,6 +72,32 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
             )),
             None => lines.push(newcomer(member, next.site(id))),
         }
+    }
+    lines.extend(cells(was, next));
+    lines
+}
+
+fn cells(was: &Charter, next: &Charter) -> Vec<String> {
+    let size = |charter: &Charter| {
+        let Cells { size, held_back, list: _ } = charter.seventh.cells;
+        [("cell size", size.to_string()), ("64ths held back from cells", held_back.to_string())]
+    };
+    let mut lines = changes("~", size(was), size(next));
+    let find = |charter: &Charter, number| charter.cells().iter().find(|cell| cell.number == number).cloned();
+    let gone = was.cells().iter().filter(|cell| find(next, cell.number).is_none());
+    lines.extend(gone.map(|cell| format!("- cell {}", cell.number)));
+    for Cell { number, weight, nodes } in next.cells() {
+        let before = find(was, *number);
+        let joining = nodes.iter().filter(|node| before.as_ref().is_none_or(|it| !it.nodes.contains(node)));
+        let origin = |&node: &ProcessId| match was.cell_of(node) {
+            Some(cell) => format!("{} (from cell {})", next.name(node), cell.number),
+            None => next.name(node).to_owned(),
+        };
+        let joining = Vec::from_iter(joining.map(origin)).join(", ");
+        let (sign, before) = before.map_or(('+', String::new()), |it| ('~', it.weight.to_string()));
+        let title = format!("{sign} cell {number}:");
+        lines.extend((!joining.is_empty()).then(|| format!("{title} joined by {joining}")));
+        lines.extend(changes(&title, [("weight", before)], [("weight", weight.to_string())]));
     }
     lines
 }

@@ -130,6 +130,7 @@ impl Beyond {
         let named = |name: &String| serving(was, name).or_else(|_| serving(logged, name));
         set_standing(&mut next, &retire.iter().map(named).collect::<Result<Vec<_>>>()?, Standing::Retired);
         admit(&mut next, add)?;
+        next.follow_cells(was);
         // The other branch may go on while operators sign.
         let wanted =
             self.next_range_id().saturating_sub(base.map().next_range_id().0) + IDS_SKIPPED_PER_NUMBER / 2;
@@ -249,6 +250,7 @@ pub fn undone(was: &Charter, next: &Charter) -> Option<Slip> {
     }
     (was.members.len()..next.members.len()).for_each(|new| kept.set_site(ProcessId(new as u16), None));
     kept.members.truncate(was.members.len());
+    kept.follow_cells(was);
     for (member, before) in
         kept.members.iter_mut().zip(&was.members).filter(|(it, _)| it.role == Role::Approver)
     {

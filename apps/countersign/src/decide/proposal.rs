@@ -64,6 +64,7 @@ impl Proposal {
         let mut was = &**base.map().charter();
         for decision in &mut decisions {
             if let Entry::Amendment(Endorsed { value: next, .. }) = decision {
+                next.follow_cells(was);
                 (next.follows, next.lapses_ms, next.recent) = (predecessor(was, next), None, Vec::new());
                 if let Some(change) = Change::draft(was, next).filter(|_| !whole) {
                     *next = change

@@ -293,6 +293,7 @@ fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
             name: member.name.clone(),
             rack: member.rack.clone(),
             site: charter.site(id).map(str::to_owned),
+            cell: Some(charter.cell_of(id).map(|cell| cell.number)),
             state: needed.worst(said, gravity)?.state,
             copies: needed.worst(said, |node| node.copies)?.copies,
             leaders: heartbeat.leaders,

@@ -17,6 +17,7 @@ use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, ProcessId
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{self, Folder, OBSERVER};
+use crate::setup::limits::parse_cell_size;
 use crate::setup::split_keys;
 
 pub const APPROVERS: usize = 4;
@@ -39,6 +40,10 @@ pub struct Blueprint {
     /// Sites to spread the racks, coordinators and routers over. Each approver gets a site of its own [default: none]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SITES as i64))]
     pub sites: Option<u16>,
+    /// Nodes in a cell, among which a range keeps all its copies. Too few nodes for two cells get none [default: 15, or
+    /// 30 with sites]
+    #[arg(long, value_name = "N", value_parser = parse_cell_size)]
+    pub cell_size: Option<u16>,
     /// Ranges to start with. They divide the keys of `countersign bench` evenly
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(1..=4_000_000))]
     pub ranges: u32,
@@ -148,6 +153,7 @@ impl Blueprint {
             ..Charter::new(signers, OPERATORS_NEEDED, members, self.limits()).with_every_router_purging()
         };
         (0..).zip(&sites).for_each(|(id, site)| charter.set_site(ProcessId(id), site.as_deref()));
+        charter.deal_cells(self.cell_size.unwrap_or(charter.usual_cell_size()));
         let charters = CharterFile::new(Genesis { charter, seed: Hash(random()), splits: self.splits()? })?;
 
         let root = folder.root().display();

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
-use countersign_rules::{check_genesis, check_name};
+use countersign_rules::{check_cell_size, check_charter, check_genesis, check_name};
 use countersign_types::{Charter, Genesis, Hash, Limits, Member, ProcessId, PublicKey, Role, RulesVersion};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub struct Inventory {
     pub operators_needed: u8,
     /// Relative to the inventory.
     split_keys: Option<PathBuf>,
+    /// Only a ceremony reads it. Later, `draft cells` changes it.
+    cell_size: Option<u16>,
     #[serde(default)]
     pub limits: LimitChanges,
     #[serde(rename = "operator")]
@@ -133,11 +135,14 @@ impl Inventory {
     pub fn load(path: &Path) -> Result<(Self, Genesis)> {
         let inventory: Self = read_toml(path)?;
         ensure!(!inventory.name.is_empty(), "{} lacks the cluster's `name`", path.display());
-        let charter = inventory.charter(&Limits::default());
+        let unusable = || format!("cannot use {}", path.display());
+        let mut charter = inventory.charter(&Limits::default());
+        let cell_size = inventory.cell_size.unwrap_or(charter.usual_cell_size());
+        check_cell_size(cell_size).and_then(|()| check_charter(&charter)).with_context(unusable)?;
+        charter.deal_cells(cell_size);
         let beside = |file| path.parent().unwrap_or(path).join(file);
         let splits = inventory.split_keys.as_ref().map(|file| split_keys::read(&beside(file))).transpose()?;
         let genesis = Genesis { charter, seed: Hash::default(), splits: splits.unwrap_or_default() };
-        let unusable = || format!("cannot use {}", path.display());
         check_name(&inventory.name).and_then(|()| check_genesis(&genesis)).with_context(unusable)?;
         check_entries(None, &genesis.charter).with_context(unusable)?;
         ensure!(

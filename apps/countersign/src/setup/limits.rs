@@ -235,6 +235,12 @@ fn settings(limits: &Limits) -> [Setting; 8] {
     ]
 }
 
+pub fn parse_cell_size(text: &str) -> anyhow::Result<u16> {
+    let size = text.parse()?;
+    countersign_rules::check_cell_size(size)?;
+    Ok(size)
+}
+
 /// Each limit's name and exact value, so that no change is lost to rounding.
 pub fn spell(limits: &Limits) -> [(&'static str, String); 8] {
     settings(limits).map(|Setting { name, value, spell, .. }| (name, spell(value)))

@@ -190,8 +190,15 @@ impl Change {
 
     /// The change that makes exactly `next` out of `was`, if there is one.
     pub fn between(was: &Charter, next: &Charter) -> Option<Self> {
-        let change = Self::difference(next.follows.filter(|_| next.is_change())?, was, next)?;
-        (change.applied_to(was).ok()? == *next).then_some(change)
+        Self::claimed(was, next).filter(|change| change.gives(was, next))
+    }
+
+    fn claimed(was: &Charter, next: &Charter) -> Option<Self> {
+        Self::difference(next.follows.filter(|_| next.is_change())?, was, next)
+    }
+
+    fn gives(&self, was: &Charter, next: &Charter) -> bool {
+        self.applied_to(was).is_ok_and(|result| result == *next)
     }
 
     fn difference(base: Hash, was: &Charter, next: &Charter) -> Option<Self> {
@@ -209,7 +216,8 @@ impl Change {
         let limits = (0..).zip(was.limits.values()).zip(next.limits.values());
         let limits: Vec<_> =
             limits.map(|((at, old), new)| (at, old, new)).filter(|it| it.1 != it.2).collect();
-        let seventh = (was.seventh != next.seventh).then(|| (was.seventh.clone(), next.seventh.clone()));
+        let seventh =
+            Some((was.seventh.as_changed(), next.seventh.as_changed())).filter(|(old, new)| old != new);
         let is_empty = edited.is_empty() && added.is_empty() && limits.is_empty() && seventh.is_none();
         (was.rules >= RulesVersion::V5 && !is_empty).then_some(Self { base, edited, added, limits, seventh })
     }
@@ -247,7 +255,7 @@ impl Change {
             parts.insert(Part::Limit(at));
         }
         if let Some((old, new)) = &self.seventh {
-            if !is_untouched(Part::Seventh) || was.seventh != *old {
+            if !is_untouched(Part::Seventh) || was.seventh.as_changed() != *old {
                 return Err(Conflict::Setting);
             }
             next.seventh.clone_from(new);
@@ -256,7 +264,9 @@ impl Change {
         recent.push(Recent { mark, parts });
         recent.drain(..recent.len().saturating_sub(MAX_RECENT));
         let (number, limits) = (was.number.saturating_add(1), Limits::from_values(values));
-        Ok(Charter { number, limits, follows: Some(self.base), lapses_ms: None, recent, ..next })
+        let mut next = Charter { number, limits, follows: Some(self.base), lapses_ms: None, recent, ..next };
+        next.follow_cells(was);
+        Ok(next)
     }
 }
 
@@ -270,7 +280,10 @@ impl Endorsed<Charter> {
     #[must_use]
     pub fn amends(&self, cluster: &ClusterId, was: &Charter) -> bool {
         match self.value.is_change() {
-            true => self.change(was).is_some_and(|change| change.is_endorsed(cluster, was)),
+            // Signatures first, since dealing cells anew can take far longer than checking them.
+            true => Change::claimed(was, &self.value)
+                .map(|value| Endorsed { value, signatures: self.signatures.clone() })
+                .is_some_and(|it| it.is_endorsed(cluster, was) && it.value.gives(was, &self.value)),
             false => self.is_endorsed(cluster, was),
         }
     }

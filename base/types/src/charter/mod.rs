@@ -1,5 +1,6 @@
 //! What operators sign: who belongs to the cluster, and within which limits it works.
 
+mod cells;
 mod change;
 mod encoding;
 mod features;
@@ -10,6 +11,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::cells::{Cell, Cells, Shortage, least_cell_size, site_shares};
 pub use self::change::{Change, Conflict, MAX_RECENT, Part, Recent};
 pub use self::features::Feature;
 pub use self::seventh::Seventh;

@@ -4,10 +4,13 @@
 //! cheapest node of each of the `copies + 1` cheapest racks forms the range's *window*. Nobody chooses it,
 //! asking again gives the same answer, and a node that joins or leaves changes only windows that it is in.
 //!
+//! If the charter lists [cells](cells), the seed first picks one in the same way, and the window lies within it.
+//!
 //! If nodes have [sites](sites), the window takes its racks from one site after another, so that it is spread evenly over them.
 //!
 //! All arithmetic is on integers, since every process must reach the same window on any machine.
 
+mod cells;
 mod shortlist;
 mod sites;
 
@@ -16,6 +19,7 @@ use std::collections::BTreeMap;
 use countersign_types::{Charter, Hash, Millis, ProcessId, Role, RulesVersion, Standing};
 use smallvec::SmallVec;
 
+use self::cells::Cell;
 use self::shortlist::Shortlist;
 use self::sites::Sites;
 use crate::bounds::DEAD_PERCENT;
@@ -40,26 +44,39 @@ pub(crate) enum Condition {
 struct Place {
     condition: Condition,
     rack: u16,
+    /// Its cell's position, and its rack's within that.
+    cell: Option<u16>,
+    rack_in_cell: u16,
     site: Option<u8>,
     weight: u32,
     held_until_ms: Millis,
 }
 
-/// Active nodes of one rack and one weight. The smallest hash among them has the smallest cost, so a window
-/// takes one logarithm per group instead of one per node.
+/// Active nodes of one rack and one weight, or cells of one weight, each with its salt. The smallest hash among them has the
+/// smallest cost, so a window takes one logarithm per group instead of one per node.
 #[derive(Clone, Debug, PartialEq)]
-struct Group {
-    weight: u32,
-    nodes: Vec<(u64, ProcessId)>,
+struct Group<W, T> {
+    weight: W,
+    members: Vec<(u64, T)>,
 }
 
+impl<W: PartialEq, T> Group<W, T> {
+    fn add(groups: &mut Vec<Self>, weight: W, member: (u64, T)) {
+        match groups.iter_mut().find(|group| group.weight == weight) {
+            Some(group) => group.members.push(member),
+            None => groups.push(Self { weight, members: vec![member] }),
+        }
+    }
+}
+
+/// The part of a rack that is in one cell.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Rack {
-    groups: Vec<Group>,
+    groups: Vec<Group<u32, ProcessId>>,
     /// Of its active nodes.
     weight: u64,
-    /// Its nodes that are not retired.
-    size: usize,
+    /// Its nodes that are not draining, dead or alive.
+    takers: usize,
 }
 
 /// A function of the charter and of who is dead.
@@ -69,65 +86,74 @@ pub(crate) struct Layout {
     pub copies: usize,
     /// Of all roles, apart from retired ones.
     pub members: usize,
-    /// Of all active nodes.
-    pub total_weight: u64,
-    /// Of the dead nodes that would be active if they returned.
-    pub dead_weight: u64,
     pub dead: Vec<ProcessId>,
     places: Vec<Place>,
-    racks: Vec<Rack>,
+    /// Each rack's nodes that are not retired.
+    rack_sizes: Vec<usize>,
     sites: Sites,
-    /// `None` in a small cluster, where ranking every node is as quick.
-    shortlist: Option<Shortlist>,
+    has_cells: bool,
+    cells: Vec<Cell>,
+    /// The positions of those that have weight.
+    cell_groups: Vec<Group<u64, usize>>,
 }
 
 impl Layout {
     pub fn new(charter: &Charter, is_dead: impl Fn(ProcessId) -> bool) -> Self {
+        let sites = Sites::new(charter);
+        let (cells, positions) = Cell::listed(charter, sites.count());
         let mut layout = Self {
             rules: charter.rules,
             members: charter.serving().count(),
             copies: usize::from(charter.limits.copies),
-            total_weight: 0,
-            dead_weight: 0,
             dead: Vec::new(),
             places: vec![Place::default(); charter.members.len()],
-            racks: Vec::new(),
-            sites: Sites::new(charter, &is_dead),
-            shortlist: None,
+            rack_sizes: Vec::new(),
+            sites,
+            has_cells: !charter.cells().is_empty(),
+            cells,
+            cell_groups: Vec::new(),
         };
-        let mut rack_numbers = BTreeMap::new();
+        // A retired node's copies count in its cell until they are repaired.
+        positions.iter().for_each(|(node, &at)| layout.places[usize::from(node.0)].cell = Some(at));
+        let (mut rack_numbers, mut numbers_in_cells) = (BTreeMap::new(), BTreeMap::new());
         for (node, member) in charter.serving().filter(|(_, member)| member.role == Role::Node) {
             let number = *rack_numbers.entry(&member.rack).or_insert_with(|| {
-                layout.racks.push(Rack::default());
-                layout.racks.len() - 1
+                layout.rack_sizes.push(0);
+                layout.rack_sizes.len() - 1
             });
-            let (rack, weight) = (&mut layout.racks[number], member.weight);
-            let site = layout.sites.number_of(node);
-            rack.size += 1;
-            let condition = if is_dead(node) {
-                layout.dead.push(node);
-                layout.dead_weight += if member.standing == Standing::Active { weight.into() } else { 0 };
-                Condition::Dead
-            } else if member.standing == Standing::Draining {
-                Condition::Draining
-            } else {
-                match rack.groups.iter_mut().find(|group| group.weight == weight) {
-                    Some(group) => group.nodes.push((salt(node), node)),
-                    None => rack.groups.push(Group { weight, nodes: vec![(salt(node), node)] }),
-                }
-                rack.weight += u64::from(weight);
-                layout.total_weight += u64::from(weight);
-                Condition::Active
+            layout.rack_sizes[number] += 1;
+            let at = layout.cell_of(node).unwrap_or(0);
+            let (cell, site, weight) = (&mut layout.cells[at], layout.sites.number_of(node), member.weight);
+            let in_cell = *numbers_in_cells.entry((at, number)).or_insert_with(|| {
+                cell.racks.push(Rack::default());
+                cell.racks.len() - 1
+            });
+            let condition = match member.standing {
+                _ if is_dead(node) => Condition::Dead,
+                Standing::Draining => Condition::Draining,
+                _ => Condition::Active,
             };
+            layout.dead.extend((condition == Condition::Dead).then_some(node));
+            if member.standing == Standing::Active {
+                cell.add(site, weight, condition == Condition::Dead);
+                cell.racks[in_cell].takers += 1;
+            }
+            if condition == Condition::Active {
+                Group::add(&mut cell.racks[in_cell].groups, weight, (salt(node), node));
+                cell.racks[in_cell].weight += u64::from(weight);
+            }
             layout.places[usize::from(node.0)] = Place {
                 condition,
                 site,
                 rack: number as u16,
+                cell: positions.get(&node).copied(),
+                rack_in_cell: in_cell as u16,
                 weight,
                 held_until_ms: member.maintenance_until_ms,
             };
         }
-        layout.shortlist = Shortlist::new(&layout);
+        layout.cells.iter_mut().for_each(|cell| cell.shortlist = Shortlist::new(cell, layout.copies));
+        layout.weigh_cells();
         layout
     }
 
@@ -162,14 +188,15 @@ impl Layout {
         nodes.iter().filter(|&&other| self.same_rack(node, other)).count()
     }
 
-    /// The weight of the active nodes in other racks than this node's.
+    /// The weight of the active nodes of this node's cell in other racks than its own.
     pub fn weight_elsewhere(&self, node: ProcessId) -> u64 {
-        self.total_weight - self.racks.get(usize::from(self.place(node).rack)).map_or(0, |rack| rack.weight)
+        let (cell, rack) = (self.cell(node), usize::from(self.place(node).rack_in_cell));
+        cell.whole.weight - cell.racks.get(rack).map_or(0, |rack| rack.weight)
     }
 
     /// R9: two racks' worth of nodes, or a part of all, whichever is more, without the dead that `is_left_out` names.
     pub fn death_limit(&self, is_left_out: impl Fn(ProcessId) -> bool) -> usize {
-        let mut sizes: Vec<usize> = self.racks.iter().map(|rack| rack.size).collect();
+        let mut sizes = self.rack_sizes.clone();
         for &node in self.dead.iter().filter(|&&node| is_left_out(node)) {
             sizes[usize::from(self.place(node).rack)] -= 1;
         }
@@ -179,14 +206,17 @@ impl Layout {
 
     /// The window of a range with this seed, best node first, leaving out the `skipped` nodes.
     pub fn window(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
-        let shortlist = self.shortlist.as_ref().filter(|_| skipped.is_empty());
-        shortlist.and_then(|list| list.window(self, seed)).unwrap_or_else(|| self.rank_all(seed, skipped))
+        let cell = &self.cells[self.cell_for(seed)];
+        let shortlist = cell.shortlist.as_ref().filter(|_| skipped.is_empty());
+        shortlist
+            .and_then(|list| list.window(self, seed))
+            .unwrap_or_else(|| self.rank_all(cell, seed, skipped))
     }
 
-    fn rank_all(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
+    fn rank_all(&self, cell: &Cell, seed: u64, skipped: &[ProcessId]) -> Nodes {
         let size = self.copies + 1;
         let mut best = SmallVec::<[Rank; 8]>::new();
-        let racks = if self.has_sites() { &[] } else { &self.racks[..] };
+        let racks = if self.has_sites() { &[] } else { &cell.racks[..] };
         for rank in racks.iter().filter_map(|rack| rack.best(seed, skipped)) {
             if best.len() < size || rank < best[size - 1] {
                 best.insert(best.partition_point(|better| *better < rank), rank);
@@ -200,7 +230,7 @@ impl Layout {
             let taken: Nodes = window.iter().chain(skipped).copied().collect();
             let round =
                 |node| if self.rules >= RulesVersion::V2 { self.on_rack_of(node, &window) } else { 0 };
-            let candidates = self.racks.iter().filter_map(|rack| rack.best(seed, &taken));
+            let candidates = cell.racks.iter().filter_map(|rack| rack.best(seed, &taken));
             let Some((_, _, next)) =
                 candidates.min_by_key(|&rank| (self.in_site_of(rank.2, &window), round(rank.2), rank))
             else {
@@ -211,18 +241,21 @@ impl Layout {
         window
     }
 
-    /// The dead nodes that rank above `node`, and so may be what lets it into the window.
+    /// The dead nodes that may be what lets `node` into the window: those that rank above it, and those of a better cell.
     pub fn dead_above(&self, seed: u64, node: ProcessId) -> impl Iterator<Item = ProcessId> {
         let rank_of = move |node| rank(mix(seed ^ salt(node)), self.place(node).weight, node);
         let own = rank_of(node);
-        self.dead.iter().copied().filter(move |&dead| rank_of(dead) < own)
+        self.dead.iter().copied().filter(move |&dead| match self.cell_of(dead) == self.cell_of(node) {
+            true => rank_of(dead) < own,
+            false => self.is_turned_from_cell_of(seed, dead),
+        })
     }
 }
 
 impl Rack {
     fn best(&self, seed: u64, except: &[ProcessId]) -> Option<Rank> {
-        let best_of = |group: &Group| {
-            let nodes = group.nodes.iter().filter(|(_, node)| !except.contains(node));
+        let best_of = |group: &Group<u32, ProcessId>| {
+            let nodes = group.members.iter().filter(|(_, node)| !except.contains(node));
             let (hash, node) = nodes.map(|&(salt, node)| (mix(seed ^ salt), node)).min()?;
             Some(rank(hash, group.weight, node))
         };

@@ -7,7 +7,7 @@
 use countersign_types::ProcessId;
 use smallvec::SmallVec;
 
-use super::{Layout, Nodes, Rank, mix, rank};
+use super::{Cell, Layout, Nodes, Rank, mix, rank};
 
 /// The bars let this many nodes through for each place in the window, which fills it 99 times in 100.
 const CANDIDATES_PER_PLACE: u128 = 3;
@@ -19,21 +19,24 @@ pub(super) struct Shortlist {
     nodes: Vec<ProcessId>,
     /// No node costs less than this unless it is under its bar.
     least_cost_over_bar: u64,
+    /// How many sites have a node that a window can hold.
+    usable_sites: usize,
 }
 
 impl Shortlist {
-    pub fn new(layout: &Layout) -> Option<Self> {
-        let places = layout.copies + 1;
-        let mut list = Self { bars: Vec::new(), nodes: Vec::new(), least_cost_over_bar: u64::MAX };
-        for group in layout.racks.iter().flat_map(|rack| &rack.groups) {
+    pub fn new(cell: &Cell, copies: usize) -> Option<Self> {
+        let (places, usable_sites) = (copies + 1, cell.sites.iter().filter(|site| site.weight > 0).count());
+        let mut list =
+            Self { bars: Vec::new(), nodes: Vec::new(), least_cost_over_bar: u64::MAX, usable_sites };
+        for group in cell.racks.iter().flat_map(|rack| &rack.groups) {
             let chances = CANDIDATES_PER_PLACE * places as u128 * u128::from(group.weight);
-            let bar = u64::try_from((chances << 64) / u128::from(layout.total_weight.max(1))).ok()?;
+            let bar = u64::try_from((chances << 64) / u128::from(cell.whole.weight.max(1))).ok()?;
             let (cost, ..) = rank(bar, group.weight, ProcessId::default());
             list.least_cost_over_bar = list.least_cost_over_bar.min(cost);
-            list.bars.extend(group.nodes.iter().map(|&(salt, _)| (salt, bar)));
-            list.nodes.extend(group.nodes.iter().map(|&(_, node)| node));
+            list.bars.extend(group.members.iter().map(|&(salt, _)| (salt, bar)));
+            list.nodes.extend(group.members.iter().map(|&(_, node)| node));
         }
-        (layout.racks.len() >= places).then_some(list)
+        (cell.racks.len() >= places).then_some(list)
     }
 
     /// `None` if the nodes under their bars do not settle it.
@@ -59,7 +62,7 @@ impl Shortlist {
                     return Some(window);
                 }
             }
-            if window.len() != (round + 1) * layout.sites.usable() {
+            if window.len() != (round + 1) * self.usable_sites {
                 break;
             }
         }
@@ -82,11 +85,11 @@ mod tests {
                 member.weight = 1 + (mix(number) % heaviest) as u32;
             }
             let layout = Layout::new(&charter, |node| node.0 % 11 == 0);
-            let shortlist = layout.shortlist.as_ref().unwrap();
+            let shortlist = layout.cells[0].shortlist.as_ref().unwrap();
             let mut settled = 0;
             for seed in (0..5_000).map(mix) {
                 if let Some(window) = shortlist.window(&layout, seed) {
-                    assert_eq!(window, layout.rank_all(seed, &[]));
+                    assert_eq!(window, layout.rank_all(&layout.cells[0], seed, &[]));
                     settled += 1;
                 }
             }

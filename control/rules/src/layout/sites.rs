@@ -5,9 +5,11 @@
 
 use std::ops::RangeInclusive;
 
+use countersign_types::charter::site_shares;
 use countersign_types::{Charter, ProcessId, Role, Standing};
 
 use super::Layout;
+use super::cells::Pool;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Site {
@@ -15,9 +17,6 @@ struct Site {
     nodes: Vec<ProcessId>,
     /// How many of them are not draining, dead or alive.
     takers: usize,
-    /// Of the live ones and the dead ones among those.
-    weight: u64,
-    dead_weight: u64,
 }
 
 /// Empty unless the nodes stand in two sites or more.
@@ -30,36 +29,36 @@ pub(super) struct Sites {
 }
 
 impl Sites {
-    pub fn new(charter: &Charter, is_dead: impl Fn(ProcessId) -> bool) -> Self {
+    pub fn new(charter: &Charter) -> Self {
         let mut all = Vec::new();
         for members in charter.sites.values() {
             let mut site = Site::default();
             for &node in members.iter().filter(|&&id| charter.role(id) == Some(Role::Node)) {
                 site.nodes.push(node);
-                if let Some(member) = charter.member(node).filter(|it| it.standing == Standing::Active) {
-                    site.takers += 1;
-                    let weight = if is_dead(node) { &mut site.dead_weight } else { &mut site.weight };
-                    *weight += u64::from(member.weight);
-                }
+                site.takers +=
+                    usize::from(charter.member(node).is_some_and(|it| it.standing == Standing::Active));
             }
             all.extend((!site.nodes.is_empty()).then_some(site));
         }
         if all.len() < 2 {
             return Self::default();
         }
-        let copies = usize::from(charter.limits.copies);
-        let room = |each: usize| all.iter().map(|site| site.takers.min(each)).sum::<usize>();
-        let most = (1..copies).find(|&each| room(each) >= copies).unwrap_or(copies);
-        Self { fewest: most - usize::from(room(most) > copies), most, all }
+        let takers = Vec::from_iter(all.iter().map(|site| site.takers));
+        let (fewest, most) = site_shares(charter.limits.copies.into(), &takers);
+        Self { all, fewest, most }
     }
 
     pub fn number_of(&self, node: ProcessId) -> Option<u8> {
         self.all.iter().position(|site| site.nodes.binary_search(&node).is_ok()).map(|number| number as u8)
     }
 
-    /// How many have a node that a window can hold.
-    pub fn usable(&self) -> usize {
-        self.all.iter().filter(|site| site.weight > 0).count()
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    /// The fewest and the most.
+    pub fn shares(&self) -> (usize, usize) {
+        (self.fewest, self.most)
     }
 }
 
@@ -104,15 +103,17 @@ impl Layout {
         self.has_sites() && (1..=*self.share_of_site(node).start()).contains(&self.in_site_of(node, voters))
     }
 
-    /// The copies that the node's site should hold of so many ranges, and the weight of the nodes that share them. Without
-    /// sites, those of the whole cluster.
+    /// The copies that the node's site should hold of so many ranges in its cell, and the weight of the nodes that share them.
+    /// Without sites, those of the whole cell.
     pub fn pool(&self, node: ProcessId, ranges: usize, with_dead: bool) -> (u64, u64) {
-        let weigh = |live, dead| if with_dead { live + dead } else { live };
-        let (copies, total) = ((ranges * self.copies) as u64, weigh(self.total_weight, self.dead_weight));
-        let Some(site) = self.site(node) else { return (copies, total) };
-        let weight: u64 = weigh(site.weight, site.dead_weight);
+        let (cell, weigh) =
+            (self.cell(node), |it: Pool| it.weight + if with_dead { it.dead_weight } else { 0 });
+        let (copies, total) = ((ranges * self.copies) as u64, weigh(cell.whole));
+        let Some(site) = self.place(node).site.map(|at| cell.sites[usize::from(at)]) else {
+            return (copies, total);
+        };
         let [fewest, most] =
-            [self.sites.fewest, self.sites.most].map(|it| (ranges * it.min(site.takers)) as u64);
-        ((copies * weight / total.max(1)).clamp(fewest, most), weight)
+            [self.sites.fewest, self.sites.most].map(|it| (ranges * it.min(site.live + site.dead)) as u64);
+        ((copies * weigh(site) / total.max(1)).clamp(fewest, most), weigh(site))
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Index {
     loads: Vec<Load>,
     /// The ranges that each pair of members has in common, as the lower half of a matrix.
     pairs: Vec<u32>,
+    /// The [planned](Load::planned) copies on each cell's nodes, by the cell's position.
+    pub in_cells: Vec<u32>,
     pub ordered: BTreeSet<RangeId>,
     /// Ranges with a voter that is dead, retired or stalled.
     pub degraded: BTreeSet<RangeId>,
@@ -62,6 +64,7 @@ impl Index {
     pub fn new(members: usize, layout: &Layout, ranges: &[Range]) -> Self {
         let mut index = Self::default();
         index.resize(members);
+        index.regroup(layout);
         let unused = Range::default();
         for (id, range) in (0..).map(RangeId).zip(ranges) {
             index.replace(layout, id, &unused, range);
@@ -82,6 +85,14 @@ impl Index {
         self.pairs.resize(members * (members + 1) / 2, 0);
     }
 
+    /// Catches up with a new charter's cells.
+    pub fn regroup(&mut self, layout: &Layout) {
+        self.in_cells = vec![0; layout.cell_count()];
+        for (node, load) in (0..).map(ProcessId).zip(&self.loads) {
+            layout.cell_of(node).into_iter().for_each(|cell| self.in_cells[cell] += load.planned);
+        }
+    }
+
     pub fn load(&self, node: ProcessId) -> Load {
         self.loads.get(usize::from(node.0)).copied().unwrap_or_default()
     }
@@ -93,8 +104,8 @@ impl Index {
     /// Follows a change of one range.
     pub fn replace(&mut self, layout: &Layout, id: RangeId, old: &Range, new: &Range) {
         if old.voters != new.voters || old.moving() != new.moving() {
-            self.count(old, false);
-            self.count(new, true);
+            self.count(layout, old, false);
+            self.count(layout, new, true);
         }
         let both = [old, new];
         swap(&mut self.ordered, both.map(|range| range.order().map(|_| id)));
@@ -109,10 +120,14 @@ impl Index {
     }
 
     /// Adds a range to every count, or takes it out of them.
-    fn count(&mut self, range: &Range, present: bool) {
+    fn count(&mut self, layout: &Layout, range: &Range, present: bool) {
         let change = |count: &mut u32| *count = if present { *count + 1 } else { *count - 1 };
         range.nodes().for_each(|node| change(&mut self.loads[usize::from(node.0)].voting));
         range.planned().for_each(|node| change(&mut self.loads[usize::from(node.0)].planned));
+        range
+            .planned()
+            .filter_map(|node| layout.cell_of(node))
+            .for_each(|cell| change(&mut self.in_cells[cell]));
         for (position, node) in range.holders().enumerate() {
             change(&mut self.loads[usize::from(node.0)].held);
             range

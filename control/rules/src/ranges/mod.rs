@@ -135,6 +135,11 @@ impl Ranges {
         self.index.resize(members);
     }
 
+    /// Must follow a change of layout at once.
+    pub fn regroup(&mut self, layout: &Layout) {
+        self.index.regroup(layout);
+    }
+
     /// Must follow a change of layout before the degraded ranges are read.
     pub fn find_degraded(&mut self, layout: &Layout) {
         self.index.find_degraded(layout, &self.slots);

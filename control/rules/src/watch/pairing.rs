@@ -39,9 +39,10 @@ impl Pairing {
             let Task::Move { add: Some(to), remove, cause: Cause::Balance, .. } = order.task else {
                 continue;
             };
-            let others = self.filling.keys().filter(|&&node| node != to.node);
+            let is_fellow = |node| node != to.node && map.layout.cell_of(node) == map.layout.cell_of(to.node);
+            let others = self.filling.keys().filter(|&&node| is_fellow(node));
             let their_copies: u64 = others.map(|&node| u64::from(map.load(node).held)).sum();
-            let by_chance = WHOLE * their_copies / map.range_count() as u64;
+            let by_chance = WHOLE * their_copies / map.shares().ranges_in_cell_of(to.node).max(1) as u64;
             let mut staying = map.voters(order.range).into_iter().filter(|&seat| Some(seat) != remove);
             let pairs = staying.any(|seat| self.filling.contains_key(&seat.node));
             for (score, (tolerance, excess)) in self.scores.iter_mut().zip(LINES) {

@@ -3,6 +3,7 @@
 mod adoption;
 mod batches;
 mod blame;
+mod cells;
 mod changes;
 mod charters;
 mod dates;
