@@ -1,4 +1,4 @@
-"""A variant of `late-reply-makes-asyncio-resend`: the late large reply is that of a write, which is never given way.
+"""A variant of `late-reply-makes-asyncio-resend`: the late large reply is that of a write.
 
 Promise: no error or delay of a running router makes redis-py resend a write that succeeded (docs/use/clients.md).
 Trigger: the real library with asyncio, at its defaults, on a link of 10 Mbit/s. `client.pipeline()`, which by default is a

@@ -12,4 +12,4 @@
 
 **Cost.** The blocking client and fast links pay as well: just after a write, a reply of over 4.6 MB is refused if it is a second late.
 
-**Later.** [Lone reads](redis-py-large-read-refused-for-good.md) were spared. [A write's own reply](late-exec-reply-makes-asyncio-resend.md) still never gives way.
+**Later.** [Lone reads](redis-py-large-read-refused-for-good.md) were spared. [A write's own reply](late-exec-reply-makes-asyncio-resend.md) now gives way too.

@@ -6,8 +6,6 @@
 
 **Cause.** The success became an error only in its turn to be answered, when later writes to its tags had left.
 
-**Fix.** That change was undone. A write's reply never gives way for being late.
+**Fix.** That change was undone. A write's reply now [gives way only as its result comes](late-exec-reply-makes-asyncio-resend.md), before any later write has left.
 
-**Test.** `a_write_that_has_run_keeps_its_reply_however_late_and_large`. It was written after the undo, and not run on the faulty code. The script showed the bug there.
-
-**Cost.** The resend that the change had prevented is a known issue again.
+**Test.** `a_late_transaction_with_a_large_reply_is_unknown_and_stops_the_writes_behind_it`.

@@ -80,7 +80,7 @@ pub struct Flight {
     pub(super) written_bytes: u32,
     /// How many of the largest values the reply could hold.
     pub(super) values: u8,
-    pub(super) commands: u16,
+    pub(crate) commands: u16,
     /// Set once a batch has had to be divided. It doubles with each that runs, even if a command declines.
     pub(super) max_commands: u16,
     pub(super) is_repeat: bool,

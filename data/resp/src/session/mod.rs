@@ -182,7 +182,10 @@ impl Session {
         if self.lanes.place(ticket.0) < self.lanes.answered {
             service.note_unclaimed(&result);
         }
-        let result = self.keep_if_room(ticket, result);
+        let result = match self.must_shed_writes(ticket, &result, service.now_ms) {
+            true => Err(Failure::Unknown),
+            false => self.keep_if_room(ticket, result),
+        };
         // Sizes are not known beforehand, so more large values may have been asked for than could come in their time.
         if self.is_flowing(service.now_ms)
             && result.as_ref().is_err_and(|failure| failure.is_transient() || *failure == Failure::Unknown)

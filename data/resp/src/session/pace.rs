@@ -13,12 +13,12 @@ use super::room::Room;
 use super::{Admission, ENTRY_BYTES, Session};
 use crate::frame::{BRIEF, OVERLOADED};
 use crate::job::Task;
-use crate::lanes::{Entry, State};
+use crate::lanes::{Entry, Outcome, State, Ticket};
 use crate::limits::{
     ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, EXPLAINED_BYTES, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS,
     LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
     MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
-    SLOW_LINK_BYTES_PER_MS, STALLED_MS,
+    SLOW_LINK_BYTES_PER_MS, SMALL_RESULT_BYTES, STALLED_MS,
 };
 use crate::login::Lapse;
 use crate::request::CommandId;
@@ -332,12 +332,10 @@ impl Session {
         self.pace.write_took_ms
     }
 
-    /// Whether the result of a read must give way to an error. It has been held up, and on a slow link could no longer reach a
-    /// client that would then resend its writes. A write's never does, since later writes to its tags may have run by now.
+    /// Whether the result of a read must give way to an error, in its turn to be answered.
     #[inline]
     pub(super) fn must_shed(&self, entry: &Entry, result: &State, now_ms: Millis) -> bool {
-        let began_ms = self.pace.began_ms(entry);
-        if !self.resends_pipelines() || entry.writes() || !entry.has_left || now_ms < began_ms + STALLED_MS {
+        if entry.writes() || !self.is_held_up(entry, now_ms) {
             return false;
         }
         let own_bytes = match result {
@@ -346,26 +344,57 @@ impl Session {
             _ => return false,
         };
         let is_snapshot = entry.job.as_ref().is_some_and(|job| matches!(job.task, Task::Snapshots { .. }));
-        if is_snapshot {
-            return false;
-        }
         let bytes = own_bytes + if entry.part.is_some() { self.parts.joined.text.len() } else { 0 };
         let writes_later = || self.waiting.iter().any(|it| it.command.is_some_and(CommandId::writes));
+        let is_whole = self.login.library.times_whole_pipelines();
+        let has_written = if is_whole { self.pace.wrote_ms.is_some() } else { self.follows_write() };
+        !is_snapshot
+            && bytes > OVERLOADED.len()
+            && self.would_time_out(entry, bytes, now_ms)
+            && (has_written || self.held.writing_bytes > 0 || writes_later())
+    }
+
+    /// The same for a large result of writes, which becomes an unknown outcome. That is decided as it comes: later writes to
+    /// its tags are about to leave, and must fail with it.
+    #[inline]
+    pub(super) fn must_shed_writes(&self, Ticket(number): Ticket, result: &Outcome, now_ms: Millis) -> bool {
+        let bytes = result.as_ref().map_or(0, |reply| reply.len());
+        if bytes < SMALL_RESULT_BYTES {
+            return false;
+        }
+        let place = self.lanes.place(number);
+        let entry = &self.lanes[place];
+        // With asyncio, the time for a reply behind others has yet to begin.
+        let is_timed = place == self.lanes.answered
+            || (place > self.lanes.answered && self.login.library.times_whole_pipelines());
+        is_timed
+            && entry.flight.writes()
+            && bytes >= SMALL_RESULT_BYTES * usize::from(entry.flight.commands)
+            && self.is_held_up(entry, now_ms)
+            && self.would_time_out(entry, bytes, now_ms)
+    }
+
+    /// Whether the cluster has kept a client waiting that would resend its writes if it timed out.
+    #[inline]
+    fn is_held_up(&self, entry: &Entry, now_ms: Millis) -> bool {
+        self.resends_pipelines() && entry.has_left && now_ms >= self.pace.began_ms(entry) + STALLED_MS
+    }
+
+    /// Whether a reply of this size could no longer reach that client in time on a slow link.
+    fn would_time_out(&self, entry: &Entry, bytes: usize, now_ms: Millis) -> bool {
+        let began_ms = self.pace.began_ms(entry);
         if self.login.library.times_whole_pipelines() {
-            return bytes > OVERLOADED.len()
-                && self.would_arrive_late(
-                    self.queued_bytes() + bytes,
-                    began_ms,
-                    self.deadline_clock(now_ms),
-                )
-                && (self.has_any_write() || writes_later());
+            return self.would_arrive_late(
+                self.queued_bytes() + bytes,
+                began_ms,
+                self.deadline_clock(now_ms),
+            );
         }
         // With asyncio, each reply has a timer of its own, which starts once the one before it has arrived.
         let waited_ms = now_ms.saturating_sub(began_ms.max(self.pace.written_ms));
         self.output.len() == 0
             && waited_ms >= STALLED_MS
             && waited_ms + transfer_ms(bytes) + LATE_TRANSFER_MS > CLIENT_TIMEOUT_MS
-            && (self.follows_write() || self.held.writing_bytes > 0 || writes_later())
     }
 
     /// A short piece of input that comes after the reply to a write has left is nearly always a new pipeline.

@@ -353,28 +353,56 @@ fn nor_does_a_lone_read_of_redis_py_that_follows_the_reply_to_a_write() {
     assert!(world.take_output().starts_with("*3"));
 }
 
-/// The reply to a transaction with a debit and 3 MiB of reads, and that to the write behind it, after a stall.
-fn behind_a_late_exec() -> String {
-    let mut world = World::new();
-    world.call_elsewhere(&format!("SET large {}", "v".repeat(1 << 20)));
-    world.call("CLIENT SETINFO LIB-NAME redis-py");
-    world.send("MULTI; INCR a; MGET large large large; EXEC; INCR a");
+/// The first words of the replies to a transaction with 3 MiB of reads and to what is `behind` it, and then the value of `a`.
+fn late_exec(mut world: World, reads: &str, behind: &str, stall_ms: u64) -> (Vec<String>, String) {
+    world.call_elsewhere(&format!("SET {reads} {}", "v".repeat(1 << 20)));
+    world.send(&format!("MULTI; INCR {{a}}; MGET {reads} {reads} {reads}; EXEC"));
     world.take_output();
-    world.service.now_ms = 3_500;
+    let exec = world.take_only_command();
+    world.send(behind);
+    world.service.now_ms = stall_ms;
+    world.complete(exec);
     world.run_commands();
-    world.take_output()
+    let mut words = world.take_first_words();
+    words.retain(|word| word.starts_with(['-', ':']));
+    (words, world.call_elsewhere("GET {a}"))
+}
+
+fn of_redis_py() -> World {
+    let mut world = World::new();
+    world.call("CLIENT SETINFO LIB-NAME redis-py");
+    world
 }
 
 #[test]
-fn a_write_that_has_run_keeps_its_reply_however_late_and_large() {
-    let replies = behind_a_late_exec();
-    assert!(replies.starts_with("*2 :1") && replies.ends_with(":2"), "{replies:.100}");
+fn a_late_transaction_with_a_large_reply_is_unknown_and_stops_the_writes_behind_it() {
+    for (client, reads) in
+        [of_redis_py, of_go_redis].into_iter().flat_map(|it| [(it, "{a}large"), (it, "large")])
+    {
+        let (replies, value) = late_exec(client(), reads, "INCR {a}; INCR other", 2_500);
+        assert_eq!(
+            (replies, &*value),
+            (["-UNKNOWN", "-TRYAGAINLATER", ":1"].map(String::from).into(), "$1 1")
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "the reply arrives in time at 10 Mbit/s")]
-fn known_issue_a_late_transaction_with_a_large_reply_is_not_resent() {
-    assert!(behind_a_late_exec().len() < 1_500 * 1_250, "the reply arrives in time at 10 Mbit/s");
+fn a_write_keeps_its_large_reply_if_that_is_in_time_or_its_client_would_not_resend() {
+    for (world, stall_ms) in [(of_redis_py(), 900), (of_redis_py(), 2_000), (World::new(), 3_500)] {
+        assert_eq!(late_exec(world, "{a}large", "INCR {a}", stall_ms).0, [":1", ":2"]);
+    }
+
+    // Its wait behind another's reply does not count, and the write after it has run by then.
+    let mut world = of_redis_py();
+    world.call_elsewhere(&format!("SET {{a}}large {}", "v".repeat(1 << 20)));
+    world.send("GET b; MULTI; INCR {a}; MGET {a}large {a}large {a}large; EXEC; INCR {a}");
+    world.service.now_ms = 2_500;
+    let read = world.run_all_but("b");
+    world.service.now_ms = 3_500;
+    world.complete(read);
+    let replies = world.take_output();
+    assert!(replies.contains("*2 :1") && replies.ends_with(":2"), "{replies:.100}");
 }
 
 #[test]
