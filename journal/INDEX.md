@@ -66,6 +66,7 @@
 - [A router with more clients than descriptors](decisions/full-routers.md). Descriptors that clients cannot take.
 - [Guards that outlast a reload, an expiry and a user's ingenuity](decisions/guards-that-hold.md). Reloads, expired ids and write-once users.
 - [A router of identical threads](decisions/identical-threads.md). No request changes threads, and a lane keeps reads out of its writes.
+- [An id that holds in any order of steps](decisions/ids-in-any-order.md). An `ATOMIC` looks for its id in all its tags, in the steps that those get anyway, and still stores it in one. A hash of its keys tells a repeat from another payer's payment.
 - [Large requests beside small ones](decisions/large-requests.md). Two large values in flight, and rests between slow writes.
 - [Making the safe way to move money the easy way](decisions/ledger-commands.md). `ONCE` and `ADJUST`.
 - [Commands that outlast their time](decisions/long-commands.md). An error that says where to go on, and no estimate in place of a count.

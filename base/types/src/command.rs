@@ -48,6 +48,9 @@ pub enum Op {
     /// same command may be other clients'. It names no key, and replies with [`Value::Ok`].
     Join(u32),
     Recall(Box<Recall>),
+    /// As the last operation of a transaction across tags, says that each [`Write::Steps`] under an id looks for that id in all
+    /// its tags. It names no key, and replies with [`Value::Ok`].
+    IdsInAllTags,
 }
 
 /// A read that replies as a repeat of an [`Op::Once`] would, or with [`Fault::Missing`] if the id is not kept.
@@ -285,7 +288,7 @@ impl Op {
             Op::GetMany { keys } | Op::Exists { keys } => (keys, &[], &[]),
             Op::Write(write) | Op::Once { write, .. } => write.parts(),
             Op::AddOnly(add) => add.write.parts(),
-            Op::Join(_) => (&[], &[], &[]),
+            Op::Join(_) | Op::IdsInAllTags => (&[], &[], &[]),
             Op::Recall(recall) => (slice::from_ref(&recall.key), &[], &[]),
         }
     }
@@ -328,7 +331,8 @@ impl Op {
             | Op::Length { .. }
             | Op::Type { .. }
             | Op::Join(_)
-            | Op::Recall(_) => None,
+            | Op::Recall(_)
+            | Op::IdsInAllTags => None,
         }
     }
 

@@ -20,7 +20,8 @@ use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::transaction::Ask;
 use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
-    Charter, Failure, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
+    Charter, Failure, Feature, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId,
+    Role,
 };
 
 use date::Date;
@@ -261,6 +262,10 @@ impl Ranges for Steps<'_> {
 
     fn may_lock(&self) -> bool {
         self.0.charter().role(self.0.log().identity().id) == Some(Role::Router)
+    }
+
+    fn has(&self, feature: Feature) -> bool {
+        self.0.charter().has(feature)
     }
 }
 

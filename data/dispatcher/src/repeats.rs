@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use countersign_kv::once;
+use countersign_kv::{once, reordered};
 use countersign_types::command::{Command, Fault, Lack, Mark, Op, Reply, Value};
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
 use countersign_types::keys::group;
@@ -87,6 +87,10 @@ impl Repeats {
             (BTreeMap::<Bytes, Ops>::new(), Vec::new(), Ops::default());
         for (place, op) in command.ops().iter().enumerate() {
             values.push(matches!(op, Op::Join(_)).then_some(Value::Ok));
+            // A refusal for size says that the write was never made, and so not in another order either.
+            for tag in reordered::other_tags(op).filter(|_| lack == Lack::Size) {
+                tags.entry(tag.into()).or_default().extend(once::recall_in(tag, op).map(|it| (place, it)));
+            }
             match once::recall(op) {
                 Some(recall) => tags.entry(group(recall.key()).into()).or_default().extend([(place, recall)]),
                 None if op.writes() => {}
@@ -128,10 +132,16 @@ impl Repeats {
         let is_own = search.own_reads.0 == places;
         search.awaited -= 1;
         match result {
-            Ok(Reply::Each(values)) => places
-                .into_iter()
-                .zip(values)
-                .for_each(|(at, value)| search.values[at] = once::recalled(value)),
+            Ok(Reply::Each(values)) => {
+                for (at, found) in places.into_iter().zip(values.into_iter().map(once::recalled)) {
+                    // Only the id's own tag can have its first result, which goes before another tag's word.
+                    let known = search.values[at].take();
+                    search.values[at] = match found {
+                        None | Some(Value::Fault(Fault::IdReused)) => known.or(found),
+                        first => first,
+                    };
+                }
+            }
             Ok(Reply::Aborted) if is_own => {
                 return Verdict::Final(self.searches.remove(place).tag, Ok(Reply::Aborted.into()));
             }

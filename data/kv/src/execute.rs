@@ -6,10 +6,10 @@ use countersign_types::command::{
 };
 use countersign_types::disk::{DiskError, Rows, Space};
 
-use crate::Clock;
 use crate::draft::Draft;
 use crate::limits::{MAX_REPLY_BYTES, item_bytes, value_bytes};
 use crate::once::{self, Kept};
+use crate::{Clock, reordered};
 
 /// Runs one operation and puts what it changed in `effects`, which must be empty.
 pub fn execute(
@@ -19,7 +19,7 @@ pub fn execute(
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let mut draft = Draft::taping(source, effects);
-    let value = run(op, clock, &mut draft)?;
+    let value = run(op, (clock, false), &mut draft)?;
     draft.end_op(op, true);
     Ok(draft.finish(None).map_or(value, Value::Fault))
 }
@@ -37,9 +37,9 @@ pub fn execute_all(
     let mut draft = Draft::taping(source, effects);
     let (mut values, mut reply_bytes, mut fault) = (Vec::with_capacity(ops.len()), 0, None);
     for op in ops {
-        let value = run(op, clock, &mut draft)?;
+        let value = run(op, (clock, reordered::are_sought(ops)), &mut draft)?;
         draft.end_op(op, ends.next() == Some(true));
-        reply_bytes += if matches!(op, Op::Join(_)) { 0 } else { value_bytes(&value) };
+        reply_bytes += if matches!(op, Op::Join(_) | Op::IdsInAllTags) { 0 } else { value_bytes(&value) };
         fault = value.aborts_command().or((reply_bytes > MAX_REPLY_BYTES).then_some(Fault::ReplyTooLarge));
         if fault.is_some() {
             break;
@@ -57,7 +57,10 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     }
 }
 
-fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
+/// What dates an id, and whether it is [sought in all tags](reordered).
+type Ids = (Clock, bool);
+
+fn run(op: &Op, ids: Ids, draft: &mut Draft) -> Result<Value, DiskError> {
     match op {
         Op::Get { key } => Ok(draft.get(Space::Data, key)?.into()),
         Op::Set { key, value } => {
@@ -67,13 +70,13 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
         Op::GetMany { keys } => get_many(keys, draft),
         Op::Exists { keys } => count_present(keys, draft).map(Value::Integer),
         Op::Write(write) => run_write(write, draft),
-        Op::Once { write, .. } => run_once(op, write, clock, draft),
+        Op::Once { write, .. } => run_once(op, write, ids, draft),
         Op::Length { key } => {
             Ok(Value::Integer(draft.get(Space::Data, key)?.map_or(0, |value| value.len() as i64)))
         }
         Op::Type { key } => Ok(Value::Type { is_string: draft.get(Space::Data, key)?.is_some() }),
-        Op::AddOnly(add) => run_add_only(op, add, clock, draft),
-        Op::Join(_) => Ok(Value::Ok),
+        Op::AddOnly(add) => run_add_only(op, add, ids, draft),
+        Op::Join(_) | Op::IdsInAllTags => Ok(Value::Ok),
         Op::Recall(recall) => {
             let first = first_result(&once::key(&recall.key, &recall.id), recall.fingerprint, draft)?;
             Ok(first.unwrap_or(Value::Fault(Fault::Missing)))
@@ -82,9 +85,9 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
 }
 
 /// It goes by what the write did, so no kind of write can get round it, and a repeat under `ONCE` passes.
-fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
+fn run_add_only(op: &Op, add: &AddOnly, ids: Ids, draft: &mut Draft) -> Result<Value, DiskError> {
     let result = draft.all_or_nothing(|draft| {
-        let value = run_once(op, &add.write, clock, draft)?;
+        let value = run_once(op, &add.write, ids, draft)?;
         for (key, &is_write_once) in op.keys().zip(&add.write_once) {
             if is_write_once && draft.overwrites(key)? {
                 return Ok(Err(Fault::WriteOnce));
@@ -97,11 +100,19 @@ fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Resu
 
 /// An id counts for as long as it is stored, even past its time. So a kept id is never overwritten, and the
 /// sweep that deletes it cannot race with a newer use of it.
-fn run_once(op: &Op, write: &Write, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
+fn run_once(op: &Op, write: &Write, (clock, is_sought): Ids, draft: &mut Draft) -> Result<Value, DiskError> {
     let Some(id_key) = once::key_of(op) else { return run_write(write, draft) };
-    let fingerprint = once::fingerprint(write);
+    let mut fingerprint = once::fingerprint(write);
     if let Some(first) = first_result(&id_key, fingerprint, draft)? {
         return Ok(first);
+    }
+    if is_sought && reordered::concerns(op) {
+        fingerprint = reordered::keyed(op, fingerprint);
+        for row in reordered::rows(op, |_| true) {
+            if draft.get(Space::Once, &row)?.is_some_and(|it| reordered::may_be_of(op, fingerprint, &it)) {
+                return Ok(Value::Fault(Fault::IdReused));
+            }
+        }
     }
     let kept = Kept { since_ms: clock.now_ms, fingerprint, result: run_write(write, draft)? };
     draft.put(Space::Once, id_key, Some(kept.encode()));
@@ -111,7 +122,7 @@ fn run_once(op: &Op, write: &Write, clock: Clock, draft: &mut Draft) -> Result<V
 /// What a write with this fingerprint gets, if the id is kept.
 fn first_result(id_key: &[u8], fingerprint: u128, draft: &mut Draft) -> Result<Option<Value>, DiskError> {
     Ok(draft.get(Space::Once, id_key)?.map(|stored| {
-        let same = Kept::decode(&stored).filter(|kept| kept.fingerprint == fingerprint);
+        let same = Kept::decode(&stored).filter(|kept| reordered::is_of_write(kept.fingerprint, fingerprint));
         same.map_or(Value::Fault(Fault::IdReused), |kept| kept.result)
     }))
 }

@@ -14,6 +14,7 @@ pub mod locks;
 pub mod once;
 mod page;
 pub mod purge;
+pub mod reordered;
 pub mod restore;
 mod rows;
 pub mod snapshot;

@@ -113,7 +113,7 @@ pub fn check_op(op: &Op) -> Result<usize, String> {
     let Sizes { bytes, longest_key, longest_value } = Sizes::of(op);
     check_size("key", longest_key, MAX_KEY_BYTES)?;
     check_size("value", longest_value, MAX_VALUE_BYTES)?;
-    if !matches!(op, Op::Get { .. } | Op::Set { .. } | Op::Join(_)) {
+    if !matches!(op, Op::Get { .. } | Op::Set { .. } | Op::Join(_) | Op::IdsInAllTags) {
         check_form(op)?;
     }
     check_total(bytes).map(|()| bytes)

@@ -32,7 +32,7 @@ const IN_STANDBY: Millis = 1 << 62;
 pub struct Kept {
     /// When the write ran, by its range's [`Clock`], or [`UNDATED`]. A standby marks its own dates.
     pub since_ms: Millis,
-    /// Tells a repeat from another write under the same id.
+    /// Tells a repeat from another write under the same id. It may also [name the keys](crate::reordered).
     pub fingerprint: u128,
     pub result: Value,
 }
@@ -99,8 +99,13 @@ pub(crate) fn keeper(op: &Op) -> &[u8] {
 
 /// The read that finds this write's first result, if it has an id.
 pub fn recall(op: &Op) -> Option<Op> {
+    recall_in(keeper(op), op)
+}
+
+/// The same in the tag of this key.
+pub fn recall_in(key: &[u8], op: &Op) -> Option<Op> {
     let (id, write) = (op.once_id()?.clone(), op.write()?);
-    Some(Op::Recall(Recall { key: keeper(op).into(), id, fingerprint: fingerprint(write) }.into()))
+    Some(Op::Recall(Recall { key: key.into(), id, fingerprint: fingerprint(write) }.into()))
 }
 
 /// That read's value, unless it has found no result.

@@ -44,6 +44,8 @@ pub enum Next {
     Probed(Box<Call>),
     /// The same as a retry, for commands that ran together. Those that are marked go on apart from the others.
     Divide(Box<Call>, Vec<bool>),
+    /// It has had no effect, and would have none if it were tried again at once.
+    Pause(Box<Call>),
     /// The home has said that it has committed, or never will.
     Resolved,
 }
@@ -312,6 +314,11 @@ impl Attempt {
 
     fn absorb_decision(&mut self, result: Result<Reply, Failure>, agenda: &mut Agenda) {
         match result {
+            // UNTIL-SIGNED: the home has learnt of the signing first, and its reply brings the router the log's head.
+            Ok(Reply::Aborted) if self.call.as_ref().is_some_and(|it| !it.plan.has_watches_at_home()) => {
+                self.finish(Vec::new(), agenda);
+                return agenda.next.extend(self.call.take().map(Next::Pause));
+            }
             Ok(Reply::Aborted) => return self.give_up(Ok(Reply::Aborted), agenda),
             Ok(Reply::Across(told)) => match *told {
                 Told::TooLate { floor } => return self.retry(floor, agenda),

@@ -40,7 +40,7 @@ use countersign_types::command::{Command, Route};
 use countersign_types::encoded::EncodedReply;
 use countersign_types::transaction::{Ask, Name, Since};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis, Now, ProcessId, RangeId};
+use countersign_types::{Bytes, Failure, Feature, Millis, Now, ProcessId, RangeId};
 use slab::Slab;
 
 use attempt::{Agenda, Attempt, Next, Purpose};
@@ -71,6 +71,9 @@ pub trait Ranges {
 
     /// A reader's key may not.
     fn may_lock(&self) -> bool;
+
+    /// By the charter that the router has.
+    fn has(&self, feature: Feature) -> bool;
 }
 
 /// Totals since the driver began.
@@ -133,6 +136,8 @@ pub struct Driver {
     doubts: Doubts,
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
     due: VecDeque<(Box<Call>, Option<u64>)>,
+    /// Those that are due at the next review.
+    paused: VecDeque<(Box<Call>, Option<u64>)>,
     readings: Slab<Reading>,
     points: Points,
     /// The readings that try again at the next review, and when the last one was.
@@ -301,6 +306,7 @@ impl Driver {
             && self.unfinished.is_empty()
             && self.decisions.is_empty()
             && self.resting.is_empty()
+            && self.paused.is_empty()
             && self.finished.0.is_empty()
             && self.done.is_empty()
     }
@@ -448,6 +454,8 @@ impl Driver {
         let (at_gate, in_lines) = (self.gate.review(now.steady_ms), self.lines.review(now.steady_ms));
         self.shed(at_gate, in_lines);
         std::mem::take(&mut self.unfinished).into_iter().for_each(|it| self.send_finish(ranges, now, it));
+        self.due.append(&mut self.paused);
+        self.begin(ranges, now);
         for place in std::mem::take(&mut self.resting) {
             let progress = self.readings[place].begin();
             self.read_on(ranges, now, place, Some(progress));
@@ -467,7 +475,8 @@ impl Driver {
 
     /// Begins the attempts that are due. One that ends at once may make others due.
     fn begin(&mut self, ranges: &mut impl Ranges, now: Now) {
-        while let Some((call, line)) = self.due.pop_front() {
+        while let Some((mut call, line)) = self.due.pop_front() {
+            call.plan.omits_other_ids = !ranges.has(Feature::IdsInAllTags);
             self.last_number = self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000));
             let name = Name { number: self.last_number, driver: self.id };
             let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
@@ -525,6 +534,7 @@ impl Driver {
                 }
                 Next::Resolved => self.doubts.end(self.attempts[place].name, &self.attempts[place].home),
                 Next::Retry(call, floor) => retry = Some((call, floor)),
+                Next::Pause(call) => self.paused.push_back((call, self.attempts[place].line.take())),
                 Next::Probed(call) => probed = Some(call),
                 Next::Divide(call, marks) => {
                     let (home, mut marks) = (call.plan.home.clone(), marks.into_iter());

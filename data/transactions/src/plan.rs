@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_kv::locks::{self, tag_of};
-use countersign_kv::{self as kv, Change};
+use countersign_kv::{self as kv, Change, reordered};
 use countersign_types::command::{Command, Effect, Op};
 use countersign_types::disk::Space;
 use countersign_types::transaction::{Ask, Decide, Lock, Mode, Name, Since, TagStep, Want};
@@ -35,6 +35,12 @@ fn too_large_to_lock(wants: &[Want]) -> Option<Bytes> {
     rows.into_iter().find(|(_, rows)| *rows > kv::MAX_COMMAND_KEYS).map(|(tag, _)| tag[..].into())
 }
 
+/// Has the operations look for their ids in all their tags, if that concerns any.
+fn seeking_ids(mut ops: Vec<Op>) -> Vec<Op> {
+    ops.extend(ops.iter().any(reordered::concerns).then_some(Op::IdsInAllTags));
+    ops
+}
+
 /// The steps have no name yet.
 pub struct Plan {
     pub home: Bytes,
@@ -45,6 +51,9 @@ pub struct Plan {
     /// together with others.
     pub contended: Option<Bytes>,
     decide: Decide,
+    // UNTIL-SIGNED: the release before knows neither that operation nor a shared lock on an id.
+    /// Whether the present attempt's steps leave out all that looks for ids in other tags.
+    pub omits_other_ids: bool,
 }
 
 impl Plan {
@@ -58,6 +67,7 @@ impl Plan {
         };
         let (bytes, has_watches) =
             (ops.iter().map(kv::check_op).sum::<Result<usize, _>>()?, !watches.is_empty());
+        let ops = seeking_ids(ops);
         let (name, wants) = (Name::default(), locks::wants(&ops, &watches));
         heat.note(ops.iter().flat_map(kv::changes).filter_map(|(key, change)| change.and(Some(key))));
         let busiest = keys::group(&heat.home(&wants).ok_or("the command names no key")?.key);
@@ -80,6 +90,7 @@ impl Plan {
     /// For operations that are known to be within the limits. They get another home if they name no key of this one,
     /// which may be full or down.
     pub fn at(home: Bytes, ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
+        let ops = seeking_ids(ops);
         let (wants, (name, watches, given)) = (locks::wants(&ops, &[]), Default::default());
         let is_named = wants.iter().any(|want| *tag_of(want.space, &want.key) == *home);
         let own = if is_named { None } else { heat.home(&wants) };
@@ -103,7 +114,7 @@ impl Plan {
                     is_only_one: false,
                 };
                 let lock = locks.entry(tag[..].into()).or_insert_with(empty);
-                lock.adds_nothing &= want.space != Space::Once;
+                lock.adds_nothing &= (want.space, want.mode) != (Space::Once, Mode::Write);
                 lock.wants.push(want);
             }
         }
@@ -136,7 +147,7 @@ impl Plan {
         if let Some([(_, lock)]) = rounds.iter_mut().map(Vec::as_mut_slice).find(|it| !it.is_empty()) {
             lock.is_only_one = true;
         }
-        Self { home, rounds, contended, decide }
+        Self { home, rounds, contended, decide, omits_other_ids: false }
     }
 
     /// Changes it so that it can pass a full tag, and give a repeat its first reply. Returns false if it cannot be a repeat, or
@@ -160,8 +171,14 @@ impl Plan {
         self.rounds.iter().map(Vec::len).sum()
     }
 
+    /// Those of its commands, and perhaps one more of its own.
     pub fn ops(&self) -> &[Op] {
-        &self.decide.ops
+        let is_omitted = self.omits_other_ids && reordered::are_sought(&self.decide.ops);
+        &self.decide.ops[..self.decide.ops.len() - usize::from(is_omitted)]
+    }
+
+    pub fn has_watches_at_home(&self) -> bool {
+        !self.decide.watches.is_empty()
     }
 
     pub fn into_ops(self) -> Vec<Op> {
@@ -169,16 +186,19 @@ impl Plan {
     }
 
     pub fn locks(&self, name: Name, round: usize) -> impl Iterator<Item = (&Bytes, Command)> {
-        self.rounds[round]
-            .iter()
-            .map(move |(tag, lock)| (tag, step(tag, Ask::Lock(Lock { name, ..lock.clone() }))))
+        self.rounds[round].iter().map(move |(tag, lock)| {
+            let mut lock = Lock { name, ..lock.clone() };
+            lock.wants.retain(|it| !self.omits_other_ids || (it.space, it.mode) != (Space::Once, Mode::Read));
+            (tag, step(tag, Ask::Lock(lock)))
+        })
     }
 
     /// Refuses it if the rows that the locks have `given` make it too large.
     pub fn decide(&self, name: Name, mut given: Vec<Effect>) -> Result<Command, String> {
         let has_rows = !given.is_empty();
         given.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
-        let command = step(&self.home, Ask::Decide(Decide { name, given, ..self.decide.clone() }));
+        let (ops, watches) = (self.ops().to_vec(), self.decide.watches.clone());
+        let command = step(&self.home, Ask::Decide(Decide { name, ops, watches, given, ..self.decide }));
         kv::check(&command).map(|()| command).map_err(|why| {
             if has_rows { format!("counting the values that it reads, the {why}") } else { why }
         })

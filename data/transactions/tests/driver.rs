@@ -6,7 +6,7 @@ use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::transaction::{Ask, TagStep, Told};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Failure, Millis, Now, ProcessId, RangeId};
+use countersign_types::{Failure, Feature, Millis, Now, ProcessId, RangeId};
 
 const NOW: Now = Now { steady_ms: 0, unix_ms: 5 };
 const PATIENCE_MS: Millis = 3_200;
@@ -33,6 +33,10 @@ impl Ranges for Asked {
     }
 
     fn may_lock(&self) -> bool {
+        true
+    }
+
+    fn has(&self, _: Feature) -> bool {
         true
     }
 }
@@ -296,6 +300,10 @@ impl Ranges for Reader {
 
     fn may_lock(&self) -> bool {
         false
+    }
+
+    fn has(&self, _: Feature) -> bool {
+        true
     }
 }
 

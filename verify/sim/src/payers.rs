@@ -4,6 +4,8 @@
 //! two of its own, and an account is only ever debited or only credited. So a balance shows exactly which payments it
 //! includes: those came before the command that saw it, and all others after.
 //!
+//! Some payments are then sent once more with their steps in another order, which must change nothing.
+//!
 //! Each answer is checked at once against each payer's own sequence, which finds most faults where they happen. At the
 //! end, all payments, reads and snapshots together must fit one [`Order`].
 
@@ -23,6 +25,8 @@ use crate::{Random, Verdict};
 const PAYERS: usize = 3;
 /// Two more read, so that they can disagree.
 pub const CLIENTS: usize = PAYERS + 2;
+/// One payment in so many is repeated in another order.
+const REPEAT_EVERY: usize = 4;
 const COUNT_BITS: usize = 20;
 const SNAPSHOT_LIFE_MS: u64 = 8_000;
 
@@ -64,6 +68,8 @@ pub struct Task {
 
 enum Kind {
     Pay(usize),
+    /// A payment that has been made, in another order.
+    Repeat,
     /// Of these accounts.
     Read(Vec<usize>),
     Create,
@@ -98,7 +104,7 @@ impl Payers {
             accounts.iter().for_each(|&account| self.posted[client][account].push(self.sent[client].len()));
             let postings = accounts.into_iter().map(|account| Posting { account, is_blind: random.random() });
             self.sent[client].push(Payment { operation: task.operation, postings: postings.collect() });
-            return (task, self.payment(client));
+            return (task, self.payment(client, 0));
         }
         let (accounts, command) = match random.random_range(0..24) {
             0 => {
@@ -132,29 +138,32 @@ impl Payers {
         &self.sent[payer].last().expect("it has begun a payment").postings
     }
 
-    fn payment(&self, payer: usize) -> Command {
+    /// It begins with this one of its steps.
+    fn payment(&self, payer: usize, first: usize) -> Command {
         let step = |&Posting { account: number, is_blind }: &Posting| {
             let (delta, floor) = (sign(number) << (COUNT_BITS * payer), Some(i64::MIN / 2));
             let kind =
                 if is_blind { StepKind::Add { delta, floor } } else { StepKind::Adjust { delta, floor } };
             Step { key: account(number), kind }
         };
-        let steps = self.postings(payer).iter().map(step).collect();
+        let mut steps = Vec::from_iter(self.postings(payer).iter().map(step));
+        steps.rotate_left(first);
         let id = format!("{payer}-{}", self.sent[payer].len()).into();
         Command::One(Op::Once { id, write: Write::Steps { steps }.into() })
     }
 
-    /// Checks a result, and returns what the client must do next, if anything.
+    /// Checks a result, and returns what the client must do next, if anything. It `may_reorder` once the cluster allows for that.
     pub fn finish(
         &mut self,
         Task { operation, least, kind }: Task,
         result: Result<Reply, Failure>,
+        may_reorder: bool,
         tally: &mut Tally,
     ) -> Verdict<Option<(Task, Command)>> {
         let go_on = |kind, command| Ok(Some((Task { operation, least, kind }, command)));
         match (kind, result) {
             (_, Err(Failure::Invalid(why))) => return Err(format!("a sound command was refused: {why}")),
-            (Kind::Pay(payer), Err(_)) => return go_on(Kind::Pay(payer), self.payment(payer)),
+            (Kind::Pay(payer), Err(_)) => return go_on(Kind::Pay(payer), self.payment(payer, 0)),
             (Kind::Pay(payer), Ok(Reply::One(Value::Balances(balances)))) => {
                 let shown = self.postings(payer).iter().enumerate().filter(|(_, it)| !it.is_blind);
                 ensure!(
@@ -174,6 +183,18 @@ impl Payers {
                 self.order.end(operation);
                 self.check(operation, &shown, least)?;
                 tally.add("payments across tags", 1);
+                let postings = self.postings(payer);
+                if may_reorder
+                    && self.sent[payer].len().is_multiple_of(REPEAT_EVERY)
+                    && let Some(first) = postings.iter().rposition(|it| it.account != postings[0].account)
+                {
+                    return go_on(Kind::Repeat, self.payment(payer, first));
+                }
+            }
+            (Kind::Repeat, Ok(reply)) => {
+                let refusal = Reply::One(Value::Fault(Fault::IdReused));
+                ensure!(reply == refusal, "a payment's repeat in another order got {reply:?}");
+                tally.add("repeats in another order", 1);
             }
             (Kind::Read(accounts), Ok(reply)) => {
                 let balances = balances_in(reply)?;

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use countersign_history::{ABSENT, Outcome, Read, Register, Write as OpenWrite};
 use countersign_types::command::{Command, Mark, Op, Reply, Route, Value, Write};
-use countersign_types::{Bytes, Failure, ProcessId, RangeId, Span};
+use countersign_types::{Bytes, Failure, Feature, ProcessId, RangeId, Span};
 use rand::RngExt;
 
 use crate::faults::is_marked;
@@ -467,7 +467,8 @@ impl World<'_> {
                 next.map(|next| next.map(|(task, command)| (Task::Moments(task), command)))
             }
             Task::Payers(task) => {
-                let next = self.workload.payers.finish(task, result, &mut self.tally);
+                let may_reorder = self.scenario.genesis.charter.has(Feature::IdsInAllTags);
+                let next = self.workload.payers.finish(task, result, may_reorder, &mut self.tally);
                 next.map(|next| next.map(|(task, command)| (Task::Payers(task), command)))
             }
             task => self.workload.finish(task, result),

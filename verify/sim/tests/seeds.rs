@@ -22,6 +22,7 @@ fn the_promises_hold_while_much_goes_wrong() {
     let total = run_all(Mode::Promises, 0..40);
     let expected = [
         "operations answered",
+        "repeats in another order",
         "cluster snapshots read",
         "deaths",
         "images begun",

@@ -17,6 +17,9 @@ pub enum Feature {
     /// A charter may have [`Seventh`](super::Seventh) settings.
     SeventhSettings,
 
+    /// Transactions have [`Op::IdsInAllTags`](crate::command::Op::IdsInAllTags), and leaders abort one that lacks it.
+    IdsInAllTags,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

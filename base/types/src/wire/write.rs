@@ -110,7 +110,7 @@ pub struct Logged<B = Bytes> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     Run,
-    /// A transaction's `WATCH` stops it.
+    /// A transaction's `WATCH` stops it, or its router has yet to learn that ids count in all tags.
     Abort,
     /// A purge runs while a snapshot is open, and every copy keeps the old values that it finds in this part.
     Piece(Box<Span>),

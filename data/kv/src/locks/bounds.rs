@@ -87,7 +87,9 @@ pub(crate) fn check(step @ TagStep { tag, ask }: &TagStep) -> Result<(), String>
                 wants.binary_search_by(|it| (it.space, &it.key).cmp(&(Space::Data, key))).is_ok()
             };
             are_rows(wants.iter().map(|it| (it.space, &it.key)), is_own)
-                && wants.iter().all(|it| it.space == Space::Data || it.mode == Mode::Write)
+                && wants
+                    .iter()
+                    .all(|it| it.space == Space::Data || matches!(it.mode, Mode::Read | Mode::Write))
                 && watches.iter().all(is_locked)
                 && home != tag
         }

@@ -11,7 +11,7 @@ use countersign_types::{Bytes, Span, keys};
 
 use super::rows::{Additions, Held, Subject, lock_key, subject};
 use super::wants::{wanted_at_home, wanted_by};
-use crate::{once, parse_integer};
+use crate::{once, parse_integer, reordered};
 
 /// The key of a lock that the command must wait for, in a range with these `bounds`.
 #[inline]
@@ -79,6 +79,7 @@ fn names_a_locked_row(
         .iter()
         .filter(|op| is_own(once::keeper(op)))
         .filter_map(once::key_of)
+        .chain(ops.iter().filter(|_| reordered::are_sought(ops)).flat_map(|op| reordered::rows(op, is_own)))
         .map(|id| lock_key(Space::Once, &id));
     for lock in named.filter(|key| is_own(key)).map(|key| lock_key(Space::Data, key)).chain(ids) {
         if rows.get(Space::Locks, &lock)?.is_some() {

@@ -9,7 +9,7 @@ use countersign_types::transaction::{Ask, Decide, Mode, Need, TagStep, Want};
 use countersign_types::{Bytes, keys};
 
 use super::rows::stored_tag;
-use crate::{changes, once};
+use crate::{changes, once, reordered};
 
 /// The rows that these operations and watches use, in order and each once.
 pub fn wants(ops: &[Op], watches: &[(Bytes, Mark)]) -> Vec<Want> {
@@ -37,6 +37,10 @@ pub fn wants(ops: &[Op], watches: &[(Bytes, Mark)]) -> Vec<Want> {
             need: Need::Value,
         });
         wants.extend(id);
+        if reordered::are_sought(ops) {
+            let read = |key| Want { space: Space::Once, key, mode: Mode::Read, need: Need::Value };
+            wants.extend(reordered::rows(op, |_| true).map(read));
+        }
     }
     wants.sort_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
     wants.dedup_by(|later, first| {

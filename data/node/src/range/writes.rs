@@ -10,7 +10,7 @@ use countersign_types::transaction::{Ask, TagStep, Told};
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action, ForgottenWrite, Job, Run, Written};
 use countersign_types::wire::write::{Decision, Logged, SealedWrite};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Feature, Span};
 use smallvec::SmallVec;
 
 use super::ahead;
@@ -187,6 +187,11 @@ impl Writes {
         }
         if let Command::Purge { span } = &call.command {
             return self.purge(copy, (call, span), store, env, out);
+        }
+        // UNTIL-SIGNED: a router that has yet to learn of the signing could make a payment again in another order.
+        if env.chain.charter().has(Feature::IdsInAllTags) && kv::reordered::are_overlooked(&call.command) {
+            self.log_write(copy, call, (Decision::Abort, Reply::Aborted, Vec::new(), None), env, out);
+            return Ok(Attempt::Logged);
         }
         if let Command::Atomic { watches, .. } = &mut call.command
             && watches.iter().any(|(_, mark)| !mark.is_kept())

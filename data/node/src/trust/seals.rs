@@ -114,6 +114,7 @@ pub fn check(
         {
             command
         }
+        (Job::Abort(command), ..) if kv::reordered::are_overlooked(command) => command,
         (Job::Purge(purge), ..) => {
             may_purge_as_sealed(work.sender, work.charter, oldest, env)?;
             made = Command::Purge { span: purge.span.clone() };

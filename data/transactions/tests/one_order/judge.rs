@@ -66,7 +66,7 @@ fn place(calls: &[Call], at: usize, mut state: State) -> Option<State> {
         // A watch may always stop its transaction.
         (Kind::Run(command), Ending::Replied(Reply::Aborted, _)) if !command.watches().is_empty() => {}
         (Kind::Run(command), ending) => {
-            let (own, written) = state.table.run(command);
+            let (own, written) = state.table.run_whole(command);
             let is_guarded = command.watches().is_empty() || state.watching >> at & 1 == 1;
             if !is_guarded || matches!(ending, Ending::Replied(reply, _) if *reply != own) {
                 return None;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_kv::{self as kv, Clock};
-use countersign_types::command::{Command, Effect, Reply};
+use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
 
@@ -36,6 +36,23 @@ impl Table {
             };
         }
         (reply, written)
+    }
+
+    /// The same for a client's command, whose ids count in all its tags.
+    pub fn run_whole(&mut self, command: &Command) -> (Reply, Vec<Bytes>) {
+        if !command.ops().iter().any(|op| op.once_id().is_some()) {
+            return self.run(command);
+        }
+        let ops = [command.ops(), &[Op::IdsInAllTags]].concat();
+        let (Reply::Each(mut values), written) = self.run(&Command::Atomic { watches: Vec::new(), ops })
+        else {
+            unreachable!("nothing is locked")
+        };
+        values.pop();
+        (
+            if let Command::One(_) = command { Reply::One(values.remove(0)) } else { Reply::Each(values) },
+            written,
+        )
     }
 
     pub fn lock_rows(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {

@@ -36,7 +36,14 @@ impl Workload<'_> {
         let mut commands = Vec::<Command>::new();
         while commands.len() < count {
             let under_id = commands.iter().rfind(|it| it.ops().iter().any(|op| op.once_id().is_some()));
-            let repeat = under_id.filter(|_| self.random.random_ratio(1, 6)).cloned();
+            let mut repeat = under_id.filter(|_| self.random.random_ratio(1, 6)).cloned();
+            // Every other one has its steps in another order.
+            if let Some(Command::One(Op::Once { write, .. })) = &mut repeat
+                && let Write::Steps { steps } = &mut **write
+                && commands.len().is_multiple_of(2)
+            {
+                steps.reverse();
+            }
             commands.push(repeat.unwrap_or_else(|| self.command()));
         }
         commands

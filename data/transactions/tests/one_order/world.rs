@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use countersign_kv::locks::rows::{Holder, Subject, subject};
 use countersign_kv::{self as kv, locks};
 use countersign_transactions::{Driver, Ranges, is_across};
-use countersign_types::command::{Command, Glimpse, Mark, Op, Reply, Route};
+use countersign_types::command::{Command, Glimpse, Mark, Op, Reply, Route, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::transaction::{Ask, Mode, Name, Resolved, Since, Told};
 use countersign_types::wire::transactions::Hint;
-use countersign_types::{Bytes, Failure, Millis, Now, ProcessId, RangeId, Span, codec, keys};
+use countersign_types::{Bytes, Failure, Feature, Millis, Now, ProcessId, RangeId, Span, codec, keys};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -65,6 +65,10 @@ impl Ranges for Mail<'_> {
     fn may_lock(&self) -> bool {
         self.driver != 1
     }
+
+    fn has(&self, _: Feature) -> bool {
+        true
+    }
 }
 
 pub struct World<'a> {
@@ -110,8 +114,31 @@ impl<'a> World<'a> {
         let first = self.table.clone();
         self.storm();
         self.calm()?;
+        self.check_repeats()?;
         let is_explained = judge::explains(&self.calls, first, &self.table);
         if is_explained { Ok(()) } else { Err(format!("no order explains {:#?}", (self.calls, self.table))) }
+    }
+
+    /// The judge goes by the `kv` code, so this says apart from it that the same steps never run twice under one id.
+    fn check_repeats(&mut self) -> Result<(), String> {
+        let ran = Vec::from_iter(self.calls.iter().filter_map(|call| match (&call.kind, &call.ending) {
+            (Kind::Run(Command::One(op)), Ending::Replied(Reply::One(value), _))
+                if let (Some(id), Some(Write::Steps { steps })) = (op.once_id(), op.write()) =>
+            {
+                Some((id.clone(), steps.clone(), matches!(value, Value::Balances(_))))
+            }
+            _ => None,
+        }));
+        for (id, steps, _) in ran.iter().filter(|it| it.2) {
+            let reversed = Vec::from_iter(steps.iter().rev().cloned());
+            for (.., has_run) in ran.iter().filter(|it| it.0 == *id && it.1 == reversed && it.1 != *steps) {
+                self.note("a repeat in another order", true);
+                if *has_run {
+                    return Err(format!("{steps:?} ran in two orders"));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn storm(&mut self) {
@@ -276,7 +303,9 @@ impl<'a> World<'a> {
     fn move_any_request(&mut self, faults: u32) {
         let Some(at) = (0..self.requests.len()).choose(&mut self.random) else { return };
         let (asker, command) = self.requests.swap_remove(at);
-        if self.random.random_ratio(1, faults) {
+        // Locks that an attempt leaves behind are seldom in the way, so a `Finish` fails more often.
+        let is_finish = matches!(&command, Command::Across(step) if matches!(step.ask, Ask::Finish(_)));
+        if self.random.random_ratio(if is_finish { 3 } else { 1 }, faults) {
             let is_known = self.random.random();
             if let Command::Across(step) = &command
                 && let Ask::Finish(finish) = &step.ask
@@ -362,7 +391,10 @@ impl<'a> World<'a> {
         let told = if let Reply::Across(told) = &reply { Some(&**told) } else { None };
         self.note("a commit", matches!(told, Some(Told::Decided { .. })));
         self.note("rows too large to remember", matches!(told, Some(Told::Decided { read: None, .. })));
-        self.note("commands that run together", matches!(ask, Some(Ask::Decide(it)) if it.ops.len() > 2));
+        self.note(
+            "commands that run together",
+            matches!(ask, Some(Ask::Decide(it)) if it.ops.iter().filter(|op| op.key_count() > 0).count() > 2),
+        );
         self.note(
             "a read that takes locks",
             matches!(ask, Some(Ask::Decide(it)) if matches!(it.ops[..], [Op::GetMany { .. }])),

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_kv::locks::Given;
 use countersign_kv::{self as kv, Clock, once};
-use countersign_types::command::{Command, Effect, Op, Reply};
+use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::feed::{Beat, Change, Gap, GapReason, Record};
 use countersign_types::snapshot::{Manage, Owner, SnapshotId};
@@ -175,6 +175,10 @@ impl Feed {
         }
         self.events += 1;
         match (name(&command).and_then(|(name, _)| self.sent.get_mut(&name)), result) {
+            // A repeat in another order, whose payment has a name of its own.
+            (Some(sent), Ok(Reply::One(Value::Fault(Fault::IdReused)))) => {
+                sent.is_refused = sent.acknowledged.is_none()
+            }
             (Some(sent), Ok(reply)) => {
                 _ = sent.acknowledged.get_or_insert((self.events, router, reply.clone()))
             }
@@ -212,19 +216,24 @@ impl Feed {
             let before =
                 Rows::from_iter(named.filter_map(|row| Some((row.clone(), self.rows.get(&row)?.clone()))));
             let row = |((space, key), value)| Effect { space, key, value: Some(value) };
-            let (given, mut effects) = (Vec::from_iter(before.clone().into_iter().map(row)), Vec::new());
+            let given = Vec::from_iter(before.clone().into_iter().map(row));
             let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
-            let reply =
-                kv::execute(&sent.op, clock, &mut Given(&given), &mut effects).expect("they are in memory");
+            // Its id's fingerprint depends on the rules that its router went by.
+            let ops = [sent.op.clone(), Op::IdsInAllTags];
+            let [(reply, earlier), (_, expected)] = [&ops[..1], &ops].map(|ops| {
+                let (mut effects, mut rows) = (Vec::new(), before.clone());
+                let values = kv::execute_all(ops, clock, &mut Given(&given), &mut effects);
+                effects.into_iter().for_each(|it| put((it.space, it.key), it.value, &mut rows));
+                (values.expect("they are in memory").remove(0), rows)
+            });
             ensure!(
                 sent.recorded.replace((beat, self.records, is_sure.then_some(Reply::One(reply)))).is_none(),
                 "it comes twice"
             );
-            let [mut expected, mut found] = [before.clone(), before];
-            effects.into_iter().for_each(|it| put((it.space, it.key), it.value, &mut expected));
+            let mut found = before;
             record.changes.iter().try_for_each(|change| replay(change, &mut found))?;
             ensure!(
-                found == expected || !is_sure,
+                found == expected || found == earlier || !is_sure,
                 "after the records before it, its command leaves {expected:?}"
             );
         }

@@ -9,6 +9,7 @@ mod overload;
 mod reads;
 mod rebuilds;
 mod recovery;
+mod reordered;
 mod replies;
 mod room;
 mod snapshots;
