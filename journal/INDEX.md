@@ -40,9 +40,11 @@
 
 - [Keeping the whole history for the console's search](decisions/console-search.md). It keeps the whole history.
 - [One judgement behind the page, the metrics and the webhook](decisions/console.md). One judgement behind the page, the metrics and the webhook.
+- [The first upgrade that stops nothing](decisions/first-live-upgrade.md). Until operators sign the new rules, a release sends, signs and stores only what the one before can read. One list says what that signature switches on.
 - [The first seed, and what an offline signer can trust](decisions/key-ceremony.md). A first seed that no one picks.
 - [Stopping at what an operator did not mean](decisions/likely-slips.md). Unusual values need a confirmation.
 - [One loop per process, and links that own no buffers](decisions/links.md). One loop for each process, and links that own no buffers.
+- [Rebooting every rack on one signature](decisions/maintenance-windows.md). A window of maintenance is one proposal with a step for each rack. The rules take its steps only in order, so it needs no new message, key or rule.
 - [A monitor must be able to say that it does not know](decisions/not-knowing.md). A monitor says when its figures are old.
 - [Operator's commands that one approver cannot mislead](decisions/operator-commands.md). Answers that one approver cannot bend.
 - [Readiness, and containers](decisions/readiness.md). One verdict in each process goes to HTTP, systemd, the log and the approvers. What broke in a container.

@@ -18,3 +18,5 @@ known. Translation happens in two methods of `Protocol`, so no role sees an old 
 
 With one version in the product, none of this would ever run. So the test builds a second program from a patch, in which no
 message has today's bytes. A feature flag would have been easier to keep, but would have put an imaginary protocol in the product.
+
+[The first live upgrade](first-live-upgrade.md) needed no translation, and the real release has replaced that patch.

@@ -151,6 +151,12 @@ impl Rig {
     /// panicked, and no range ever had too few voters or changed two at once.
     #[track_caller]
     pub fn finish(self) -> Findings {
+        self.finish_and(|_| {})
+    }
+
+    /// The same, and then a look at the cluster once the load has ended.
+    #[track_caller]
+    pub fn finish_and(self, look: impl FnOnce(&Cluster)) -> Findings {
         self.wait_until_healthy();
         self.write_everywhere();
         let Self { load, ledger, cluster, board: _board, has_altered, .. } = self;
@@ -163,6 +169,7 @@ impl Rig {
         assert!(has_altered || differences.is_empty(), "sound copies are said to differ: {differences:#?}");
         let membership_steps = logs::check(&cluster);
         assert!(membership_steps as u64 >= status.moves_done, "the nodes' logs lack moves: {status:?}");
+        look(&cluster);
         Findings { load, ledger_rounds, membership_steps, status }
     }
 

@@ -15,7 +15,7 @@ use countersign_types::{Bytes, Charter, PublicKey, Role, RulesVersion};
 use super::amend::Amendment;
 use super::proposal::{Proposal, charter_in, unsigned};
 use super::review::Review;
-use super::{apply, epoch, rebuild, retirement, rotation, upgrade};
+use super::{apply, epoch, maintenance, rebuild, retirement, rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Overview};
@@ -58,6 +58,8 @@ enum Change {
         #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "to"])]
         keys: Option<PathBuf>,
     },
+    /// Let `roll --window` hold one rack after another, so that a reboot copies nothing
+    Maintenance(maintenance::Args),
     /// Start a new range at each of these keys
     Split {
         #[arg(required = true, value_name = "KEY")]
@@ -176,6 +178,7 @@ impl Change {
                 amendments(rotation::steps(map, charter, &wanted.collect()))?
             }
             Self::Apply { inventory } => amendments(apply::steps(base, inventory)?)?,
+            Self::Maintenance(window) => amendments(window.steps(charter)?)?,
             Self::Split { keys } => splits(map, keys)?,
             Self::Settle(_) | Self::Vouch | Self::Rebuild(_) | Self::Epoch(_) => Vec::new(),
             Self::Merge { key, through } => vec![merge(map, key, through.as_ref().unwrap_or(key))?],

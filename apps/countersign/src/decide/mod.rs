@@ -10,6 +10,7 @@ pub mod charter;
 pub mod diff;
 pub mod draft;
 mod epoch;
+pub mod maintenance;
 mod proposal;
 mod rebase;
 mod rebuild;

@@ -2,7 +2,7 @@
 //! block holds it. Running it again finishes what an earlier run left undone.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +12,7 @@ use countersign_rules::{Entry, Map, Refusal, Waiver, check_operator_merge, check
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Task};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, ProcessId, Role, codec};
+use countersign_types::{Charter, Height, ProcessId, Role, codec};
 use serde_json::json;
 
 use super::charter::update_file;
@@ -51,14 +51,62 @@ pub struct Args {
 pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     let (mut proposal, base) = Proposal::load(&path, panel.charters())?;
-    let charter = proposal.charter(&base);
-    let (signed, needed) = (proposal.signers(&charter)?.len(), charter.operators_needed.into());
-    ensure!(signed >= needed, "it has {signed} of {needed} signatures; another operator must `sign` it");
+    check_signed(&mut proposal, &base)?;
     if let Some(settlement) = &proposal.settlement {
         return settle::submit(settlement, &access, &mut panel, within, json);
     }
+    let last = step.map_or(proposal.decisions.len(), usize::from);
+    let amends = proposal.decisions.iter().take(last).any(|decision| charter_in(decision).is_some());
+    let Outcome { in_force, number, height } =
+        carry_out(panel, (proposal, base), last, within, &allowed, &access)?;
+    if json {
+        say_json(&json!({ "in_force": in_force, "charter": number, "log_height": height }));
+    } else if in_force {
+        say(format_args!("in force by block {height}, under charter {number}"));
+    } else {
+        say(format_args!(
+            "charter {number} is announced, and comes into force once three of its approvers run"
+        ));
+    }
+    if amends {
+        note(format_args!(
+            "updated {}; a new process needs it, and so does one with a new key or address",
+            access.charter_path()?.display()
+        ));
+    }
+    Ok(())
+}
+
+/// Puts a proposal's first steps in force, and prints nothing on standard output.
+pub(super) fn steps_of(path: &Path, last: usize, within: Duration, access: &Access) -> Result<()> {
+    let panel = access.connect()?;
+    let loaded = Proposal::load(path, panel.charters())?;
+    carry_out(panel, loaded, last, within, &Allowed::default(), access).map(drop)
+}
+
+pub(super) fn check_signed(proposal: &mut Proposal, base: &Ledger) -> Result<()> {
+    let charter = proposal.charter(base);
+    let (signed, needed) = (proposal.signers(&charter)?.len(), charter.operators_needed.into());
+    ensure!(signed >= needed, "it has {signed} of {needed} signatures; another operator must `sign` it");
+    Ok(())
+}
+
+struct Outcome {
+    in_force: bool,
+    /// Of the newest charter.
+    number: u32,
+    height: Height,
+}
+
+fn carry_out(
+    mut panel: Panel,
+    (mut proposal, base): (Proposal, Ledger),
+    last: usize,
+    within: Duration,
+    allowed: &Allowed,
+    access: &Access,
+) -> Result<Outcome> {
     let steps = proposal.decisions.len();
-    let last = step.map_or(steps, usize::from);
     ensure!(last <= steps, "it has only {steps} steps");
     proposal.decisions.truncate(last);
     check_own_key(&panel, &proposal.decisions)?;
@@ -75,11 +123,11 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
     let decisions = as_they_stand(&ledger)?;
     // A process may have gone back to an older program while operators signed.
     upgrade::check(&mut panel, ledger.map().charter(), &decisions)?;
-    allowed.check(&rebuild::recheck(&access, &mut panel, ledger.map(), &decisions)?)?;
+    allowed.check(&rebuild::recheck(access, &mut panel, ledger.map(), &decisions)?)?;
     let is_rebuild = matches!(decisions.last(), Some(Entry::Rebuild(_)));
     let mut done = decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
     if let Some(Entry::Amendment(next)) = decisions.get(done) {
-        check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
+        check_retirements(&mut panel, &decisions[done..=done], is_rebuild, allowed)?;
         waits::outlast_cut_off_nodes(&mut panel, &ledger, &next.value)?;
     }
     let (started, was, first) = (Instant::now(), ledger.map().charter().clone(), done);
@@ -96,20 +144,14 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
                 slips
                     .and_then(|slips| allowed.check(&slips))
                     .and_then(|()| {
-                        await_others(
-                            &mut panel,
-                            &mut ledger,
-                            [base.map().charter(), next],
-                            patience,
-                            &allowed,
-                        )
+                        await_others(&mut panel, &mut ledger, [base.map().charter(), next], patience, allowed)
                     })
                     .context("other amendments have come first")?;
             }
             let follows_a_step = decisions[..done].iter().any(|it| charter_in(it).is_some());
             if follows_a_step {
                 // The processes of the step before may not be back yet. They need its charter to start.
-                update_file(&access, &mut panel)?;
+                update_file(access, &mut panel)?;
             }
             let begins_a_series = steps > 1
                 && done == 0
@@ -132,10 +174,10 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
             if !is_rebuild && matches!(decision, Entry::Amendment(_)) {
                 let slip = retirement::await_archive(&mut panel, ledger.map(), next, started + within)?;
                 allowed.check(slip.as_slice())?;
-                await_earlier_log(&mut panel, ledger.map(), next, started + within, &allowed)?;
+                await_earlier_log(&mut panel, ledger.map(), next, started + within, allowed)?;
             }
             if has_waited || done > first {
-                check_retirements(&mut panel, &decisions[done..=done], is_rebuild, &allowed)?;
+                check_retirements(&mut panel, &decisions[done..=done], is_rebuild, allowed)?;
             }
         }
         match decision {
@@ -166,29 +208,14 @@ pub fn run(Args { proposal: path, within, step, json, allowed, access }: Args) -
         was_confirmed || is_epoch || panel.learn_charters()?,
         "only one approver answered, and its log may be one that replaced keys signed; start another, and submit it again"
     );
-    let number = update_file(&access, &mut panel)?.lineage.newest().number;
+    let number = update_file(access, &mut panel)?.lineage.newest().number;
     waits::outlast_old_keys(&was, ledger.map().charter());
     if matches!(&proposal.decisions[..], [Entry::Amendment(it)] if it.value == base.map().charter().successor())
     {
         waits::outlast_settlements(&mut panel, ledger.head().height, started + within)?;
     }
     let (height, in_force) = (ledger.head().height, ledger.map().charter().number >= number);
-    if json {
-        say_json(&json!({ "in_force": in_force, "charter": number, "log_height": height }));
-    } else if in_force {
-        say(format_args!("in force by block {height}, under charter {number}"));
-    } else {
-        say(format_args!(
-            "charter {number} is announced, and comes into force once three of its approvers run"
-        ));
-    }
-    if proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
-        note(format_args!(
-            "updated {}; a new process needs it, and so does one with a new key or address",
-            access.charter_path()?.display()
-        ));
-    }
-    Ok(())
+    Ok(Outcome { in_force, number, height })
 }
 
 fn check_own_key(panel: &Panel, steps: &[Entry]) -> Result<()> {

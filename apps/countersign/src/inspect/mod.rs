@@ -28,7 +28,7 @@ use countersign_types::block::Succession;
 
 pub use self::agreement::Needed;
 pub use self::overview::{ApproverView, NotYetKnown, Overview};
-pub use self::panel::Panel;
+pub use self::panel::{NoAnswer, Panel};
 pub use self::sources::Wanted;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 

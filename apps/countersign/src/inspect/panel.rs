@@ -18,6 +18,11 @@ use countersign_types::{Charter, Hash, Identity, Message, Millis, ProcessId, Rol
 use crate::limits::*;
 use crate::output::note;
 
+/// With what became of the question to each.
+#[derive(Debug, thiserror::Error)]
+#[error("no approver answered; is the cluster running? {0}")]
+pub struct NoAnswer(String);
+
 /// The approvers of the newest charter that can be verified from the charter file.
 pub struct Panel {
     observer: Observer,
@@ -263,7 +268,7 @@ impl Panel {
             self.hung.extend(awaited);
         }
         if answers.is_empty() {
-            bail!("no approver answered; is the cluster running? {}", self.explain(approvers, &failures));
+            bail!(NoAnswer(self.explain(approvers, &failures)));
         }
         Ok(answers)
     }

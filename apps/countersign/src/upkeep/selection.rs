@@ -159,3 +159,16 @@ fn a_rack_with_retired_nodes_does_not_stand_for_those_that_run_there_now() {
     assert_eq!(lost(vec![name], &rack, true), [successor, retired]);
     assert_eq!(lost(vec![], &other_rack, true), [ProcessId(1)]);
 }
+
+/// The nodes of each rack. Racks come in the order of their first nodes in the charter, whichever are chosen.
+pub fn by_rack(charter: &Charter, nodes: &[ProcessId]) -> Vec<Vec<ProcessId>> {
+    let mut racks = Vec::<(&str, Vec<ProcessId>)>::new();
+    for (id, member) in (0..).map(ProcessId).zip(&charter.members).filter(|(_, it)| it.role == Role::Node) {
+        let place = racks.iter().position(|(rack, _)| *rack == member.rack).unwrap_or(racks.len());
+        if place == racks.len() {
+            racks.push((&member.rack, Vec::new()));
+        }
+        racks[place].1.extend(nodes.contains(&id).then_some(id));
+    }
+    racks.into_iter().map(|(_, nodes)| nodes).filter(|nodes| !nodes.is_empty()).collect()
+}

@@ -42,12 +42,58 @@ fn a_roll_stops_at_the_first_trouble_and_resumes_where_it_stopped() {
 }
 
 #[test]
+fn a_window_holds_only_the_rack_that_reboots() {
+    let mut cluster = Cluster::start(Spec::default());
+    let scratch = cluster.scratch().to_owned();
+    let countersign = |line: &str| {
+        let mut command = Command::new(program("countersign"));
+        command.args(line.split(' ')).current_dir(&scratch);
+        command
+    };
+    let run = |line: &str| assert!(countersign(line).status().unwrap().success(), "{line}");
+    let roll = |nodes: &str| {
+        let mut roll =
+            countersign(&format!("roll {nodes} --dir cluster --window window --skip router1 --exec"));
+        roll.arg("touch $NAME.asked");
+        roll
+    };
+    let refusal = |nodes| String::from_utf8(roll(nodes).output().unwrap().stderr).unwrap();
+    run("draft maintenance n1 n2 --for 1h --dir cluster --out window");
+    assert!(refusal("n1 n2").contains("0 of 2 signatures"));
+    for operator in [1, 2] {
+        run(&format!("sign window --charter cluster/charter --key cluster/keys/operator{operator}.key"));
+    }
+    assert!(refusal("n1 n3").contains("leaves out n3"));
+    assert!(refusal("n1 --within 2h").contains("leaves less than --within"));
+
+    let mut rolling = roll("n1 n2").spawn().unwrap();
+    let reboot = |cluster: &mut Cluster, node: &str, other: &str| {
+        eventually("the roll gets there", || {
+            scratch.join(format!("{node}.asked")).exists().then_some(()).ok_or(String::new())
+        });
+        // The other is lost as long as the node is away, and only that one is repaired around.
+        let copies = cluster.status().node(node).copies;
+        cluster.terminate(&[node]);
+        cluster.kill(&[other]);
+        let status = cluster.wait_for_status("the other is dead", |it| it.node(other).state == "dead");
+        assert_eq!((&status.node(node).state[..], status.node(node).copies), ("suspect", copies));
+        cluster.restart(&[node, other]);
+    };
+    reboot(&mut cluster, "n1", "n3");
+    reboot(&mut cluster, "n2", "n4");
+    assert!(rolling.wait().unwrap().success());
+    assert!(refusal("n1").contains("the window has passed n1"));
+    cluster.kill(&["n2"]);
+    cluster.wait_for_status("the last hold has ended", |it| it.node("n2").state == "dead");
+}
+
+#[test]
 fn an_only_feeder_is_restarted_but_an_only_router_is_not() {
     let arguments = vec!["--feeders=1".into()];
     let mut cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 4, arguments, ..Spec::default() });
     let plan = |more: &[&str]| cluster.ask::<serde_json::Value>(&[&["roll", "--dry-run"], more].concat());
     assert!(plan(&[]).unwrap_err().contains("nothing can stand in for router1"));
-    assert!(plan(&["--skip", "router1"]).unwrap()["steps"].as_array().unwrap().contains(&json!(["feeder1"])));
+    assert_eq!(plan(&["--skip", "router1"]).unwrap()["steps"][3], json!(["a1", "c1", "feeder1"]));
 
     let called = cluster.scratch().join("called");
     let mut roll = Command::new(program("countersign"));

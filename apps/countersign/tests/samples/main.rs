@@ -21,8 +21,8 @@ use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually, program
 use serde_json::Value;
 
 /// Commit `f292430` wrote that of format 4, before ranges' clocks moved by ticks. `e1d06905` is the release of format 6,
-/// and a later build wrote the other sample of that format.
-const SAMPLES: [&str; 7] = [
+/// and a later build wrote the other sample of that format. `99e6cc69` is the release of format 7.
+const SAMPLES: [&str; 8] = [
     "0.1.0-test-keys.tar.gz",
     "0.2.0-test-keys.tar.gz",
     "0.3.0-test-keys.tar.gz",
@@ -30,6 +30,7 @@ const SAMPLES: [&str; 7] = [
     "format-5-test-keys.tar.gz",
     "e1d06905-test-keys.tar.gz",
     "format-6-test-keys.tar.gz",
+    "99e6cc69-test-keys.tar.gz",
 ];
 /// Those before this one are plain.
 const FIRST_ENCRYPTED: usize = 5;

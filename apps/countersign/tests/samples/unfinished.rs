@@ -6,7 +6,7 @@
 //! | `saved/` | The same after a checkpoint, with locks, outcomes, a cut-off for ids and the feed's records in the stores |
 //! | `sent.json` | How many transfers each payer had sent. Its last got no reply |
 //! | `backup/` | A backup from before the transfers |
-//! | `standby/` | The `dev` folder of a standby, killed once it had that backup and all that was archived. Only [`RELEASED`] has it |
+//! | `standby/` | The `dev` folder of a standby, killed once it had that backup and all that was archived. Only the [`RELEASED`] have it |
 
 use std::fs;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use super::*;
 
 /// A build that came after the release of format 6 wrote this one.
 const UNRELEASED: &str = "format-6-unfinished-test-keys.tar.gz";
-const RELEASED: &str = "e1d06905-unfinished-test-keys.tar.gz";
+const RELEASED: [&str; 2] = ["e1d06905-unfinished-test-keys.tar.gz", "99e6cc69-unfinished-test-keys.tar.gz"];
 const PAYERS: usize = 16;
 /// Its id has expired, so it counts again.
 const EXPIRED: [&str; 4] = ["ONCE", "expired", "INCR", "{old}count"];
@@ -119,11 +119,15 @@ fn lose(cluster: Cluster) -> TempDir {
 
 #[test]
 fn a_standby_goes_on_with_an_archive_that_two_releases_wrote_and_is_promoted() {
-    let (source, sent) = resume(RELEASED, "logged");
+    RELEASED.into_iter().for_each(promote_standby_of);
+}
+
+fn promote_standby_of(sample: &str) {
+    let (source, sent) = resume(sample, "logged");
     assert_whole_and_repeatable(&source, &sent);
     wait_until_archived(&source);
     let lost = lose(source);
-    let (standby, _) = resume(RELEASED, "standby");
+    let (standby, _) = resume(sample, "standby");
     run(lost.path(), &format!("standby promote {}", feed_options(lost.path(), &standby)));
     for (payer, sent) in sent.into_iter().enumerate() {
         assert_eq!(standby.client().insist(&["GET", &keys_of(payer)[1]]).number(), Some(sent));
@@ -135,7 +139,8 @@ fn a_standby_goes_on_with_an_archive_that_two_releases_wrote_and_is_promoted() {
 
 #[test]
 fn transactions_end_whole_and_the_feed_goes_on_without_a_gap() {
-    for (sample, folder) in [RELEASED, UNRELEASED].into_iter().flat_map(|it| [(it, "logged"), (it, "saved")])
+    for (sample, folder) in
+        RELEASED.into_iter().chain([UNRELEASED]).flat_map(|it| [(it, "logged"), (it, "saved")])
     {
         let (cluster, sent) = resume(sample, folder);
         assert_whole_and_repeatable(&cluster, &sent);

@@ -32,7 +32,7 @@ impl Slip {
     }
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub struct Allowed {
     /// Go on despite the likely slip of this name. May be repeated
     #[arg(long = "allow", global = true, value_name = "NAME")]

@@ -3,7 +3,7 @@
 //! An approver forgets the lease when the roll restarts it. The other three still hold it, so no rival gets a quorum.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,9 @@ use crate::output::date;
 
 /// Holds a roll's id for the commands that it runs, so that `can-stop` there does not wait for that roll.
 pub const OWN_ROLL: &str = "COUNTERSIGN_ROLL";
+
+/// The roll that this process runs, if it does.
+static RUNNING: OnceLock<u64> = OnceLock::new();
 
 /// Dropping it releases the lease.
 pub struct Lease {
@@ -37,6 +40,7 @@ impl Lease {
             ask(&mut panel, release)?;
             bail!("fewer than three approvers gave the lease: some are down, or another roll has just begun");
         }
+        RUNNING.get_or_init(|| roll.id);
         let (granted, (running, ended)) = (Arc::new(Mutex::new(Some(asked))), mpsc::channel());
         let shared = granted.clone();
         let renew = move || {
@@ -81,7 +85,8 @@ pub fn last(panel: &mut Panel) -> Result<Option<LastRoll>> {
 
 /// Describes the roll that holds the lease, unless this program runs on its behalf.
 pub fn rival(panel: &mut Panel) -> Result<Option<String>> {
-    let is_rival = |it: &LastRoll| it.holds_lease && std::env::var(OWN_ROLL) != Ok(it.roll.id.to_string());
+    let own = RUNNING.get().copied().or_else(|| std::env::var(OWN_ROLL).ok()?.parse().ok());
+    let is_rival = |it: &LastRoll| it.holds_lease && Some(it.roll.id) != own;
     Ok(last(panel)?.filter(is_rival).map(|LastRoll { roll, by, .. }| {
         format!("a roll that {} began at {} is under way", panel.charter().name(by), date(roll.began_ms))
     }))

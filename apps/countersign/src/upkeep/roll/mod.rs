@@ -8,6 +8,7 @@ pub mod lease;
 mod steps;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,8 @@ use self::lease::Lease;
 use self::steps::Step;
 use super::can_stop;
 use super::selection::{self, Selection};
-use crate::inspect::{Access, Needed, Overview, Panel};
+use crate::decide::maintenance::Window;
+use crate::inspect::{Access, Needed, NoAnswer, Overview, Panel};
 use crate::limits::*;
 use crate::output::{date, note, say, say_json, word};
 use crate::roles::stop::StopWatcher;
@@ -49,6 +51,9 @@ pub struct Args {
     /// Stop if a step is not safe, or not done, after this long
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = parse_time)]
     within: Duration,
+    /// A signed proposal from `draft maintenance`. Each rack is then held while it restarts, so that a reboot copies nothing
+    #[arg(long, value_name = "FILE")]
+    window: Option<PathBuf>,
     /// Only list the steps
     #[arg(long)]
     dry_run: bool,
@@ -59,7 +64,7 @@ pub struct Args {
     access: Access,
 }
 
-pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Args) -> Result<()> {
+pub fn run(Args { exec, only, skip, resume, within, window, dry_run, json, access }: Args) -> Result<()> {
     ensure!(exec.as_ref().is_none_or(|it| !it.trim().is_empty()), "--exec is empty");
     ensure!(!within.is_zero(), "--within leaves the command no time");
     let mut panel = access.connect()?;
@@ -77,6 +82,9 @@ pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Arg
         );
     }
 
+    let nodes = Vec::from_iter(charter.with_role(Role::Node).filter(|id| chosen.contains(id)));
+    let window = window.map(|path| Window::load(&path, &panel, &nodes)).transpose()?;
+
     let began_ms = if resume { resumed(&mut panel)? } else { now().unix_ms };
     let roll = Roll { id: u64::from_le_bytes(random()), began_ms };
     let exec = exec.filter(|_| !dry_run);
@@ -88,7 +96,8 @@ pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Arg
 
     if let Some((exec, lease)) = exec.zip(lease) {
         let (stop, restarted) = (StopWatcher::new(None)?.ending_with_terminal()?, BTreeMap::new());
-        let mut roller = Roller { panel, ledger, lease, stop, roll, exec, within, watched, restarted };
+        let mut roller =
+            Roller { panel, ledger, lease, stop, roll, exec, within, watched, restarted, window, access };
         // The step that stopped a roll is no part of the resumed one, and each step begins by waiting for the others.
         if steps.is_empty() {
             let began = Instant::now();
@@ -99,10 +108,19 @@ pub fn run(Args { exec, only, skip, resume, within, dry_run, json, access }: Arg
             let (place, started) =
                 (format!("[{}/{}] {}", index + 1, steps.len(), step.title), Instant::now());
             roller.take(step, &place).map_err(|error| {
-                anyhow::anyhow!("stopped at {place}: {error:#}. Go on with the same command and --resume")
+                let held = roller
+                    .window
+                    .as_ref()
+                    .map_or("", |_| ". A rack may be held until then, or until you `submit` the window");
+                anyhow::anyhow!(
+                    "stopped at {place}: {error:#}. Go on with the same command and --resume{held}"
+                )
             })?;
             note(format_args!("{place}: ready after {:.1} s", started.elapsed().as_secs_f64()));
         }
+        roller
+            .hold(&[])
+            .context("every step is done, but the last rack is still held; `submit` the window")?;
         panel = roller.panel;
     }
     let names = |step: &Step| Vec::from_iter(step.processes.iter().map(|&id| charter.name(id)));
@@ -138,10 +156,13 @@ struct Roller {
     watched: Vec<ProcessId>,
     /// When each process that this run has restarted was found ready.
     restarted: BTreeMap<ProcessId, Instant>,
+    window: Option<Window>,
+    access: Access,
 }
 
 impl Roller {
     fn take(&mut self, Step { processes, .. }: &Step, place: &str) -> Result<()> {
+        self.hold(processes)?;
         let began = Instant::now();
         std::thread::sleep(LISTEN_FOR);
         self.wait(place, began, |roller| {
@@ -157,12 +178,23 @@ impl Roller {
             Ok(obstacles)
         })?;
 
+        // The wait may have used up the window.
+        self.hold(processes)?;
         note(format_args!("{place}: restarting"));
         let began = Instant::now();
         self.execute(processes, began)?;
         self.wait(place, began, |roller| roller.trouble(processes, began))?;
         self.restarted.extend(processes.iter().map(|&id| (id, Instant::now())));
         Ok(())
+    }
+
+    /// With a window, has these processes' rack held, and no other.
+    fn hold(&mut self, processes: &[ProcessId]) -> Result<()> {
+        let Some(window) = &mut self.window else { return Ok(()) };
+        if window.move_to(processes, self.within, &self.access)? {
+            self.panel.catch_up(&mut self.ledger)?;
+        }
+        window.check_holds(processes, self.ledger.map().charter())
     }
 
     fn wait(
@@ -173,7 +205,11 @@ impl Roller {
     ) -> Result<()> {
         let mut reported = began;
         loop {
-            let obstacles = obstacles(self)?.join("; ");
+            let obstacles = match obstacles(self) {
+                // The command may have restarted this machine's way to them.
+                Err(error) if error.is::<NoAnswer>() => error.to_string(),
+                found => found?.join("; "),
+            };
             if obstacles.is_empty() {
                 return Ok(());
             }
