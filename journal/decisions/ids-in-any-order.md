@@ -63,4 +63,6 @@ No round trip, entry or lasting byte. A payment has one more lookup of an id in 
 
 ## Tests
 
-The scenarios of `transactions/reordered.rs` cover every order, races, another payer, old ids and a late router. The 20,000 random runs of `one_order` and the simulator's payers now repeat ids in another order. `reordered-repeat-pays-twice` races two real routers. The planted bugs are `id-only-in-first-tag`, `home-passes-lock-on-other-id`, `earlier-ids-pass-for-others` and `late-router-pays-twice`.
+The scenarios of `transactions/reordered.rs` cover every order, races, another payer, old ids and a late router. The 20,000 random runs of `one_order` and the simulator's payers now repeat ids in another order. `reordered-repeat-pays-twice` races two real routers. The planted bugs are `id-only-in-first-tag`, `other-ids-not-locked`, `earlier-ids-pass-for-others` and `late-router-pays-twice`.
+
+One planted bug was not caught: a home that skips its quick look for a lock on the id's row. That look was needless, since a rival with the same keys has locked those too, so it is gone.

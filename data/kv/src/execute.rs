@@ -108,7 +108,7 @@ fn run_once(op: &Op, write: &Write, (clock, is_sought): Ids, draft: &mut Draft) 
     }
     if is_sought && reordered::concerns(op) {
         fingerprint = reordered::keyed(op, fingerprint);
-        for row in reordered::rows(op, |_| true) {
+        for row in reordered::rows(op) {
             if draft.get(Space::Once, &row)?.is_some_and(|it| reordered::may_be_of(op, fingerprint, &it)) {
                 return Ok(Value::Fault(Fault::IdReused));
             }

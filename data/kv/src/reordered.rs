@@ -48,9 +48,9 @@ pub fn other_tags(op: &Op) -> impl Iterator<Item = &[u8]> {
     tags.filter(move |&tag| Some(tag) != first)
 }
 
-/// The id's rows in those of its other tags that are `wanted`.
-pub(crate) fn rows(op: &Op, wanted: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = Bytes> {
-    other_tags(op).filter(move |tag| wanted(tag)).filter_map(|tag| Some(once::key(tag, op.once_id()?)))
+/// The id's rows in those.
+pub(crate) fn rows(op: &Op) -> impl Iterator<Item = Bytes> {
+    other_tags(op).filter_map(|tag| Some(once::key(tag, op.once_id()?)))
 }
 
 fn steps(op: &Op) -> &[Step] {

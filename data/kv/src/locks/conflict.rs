@@ -11,7 +11,7 @@ use countersign_types::{Bytes, Span, keys};
 
 use super::rows::{Additions, Held, Subject, lock_key, subject};
 use super::wants::{wanted_at_home, wanted_by};
-use crate::{once, parse_integer, reordered};
+use crate::{once, parse_integer};
 
 /// The key of a lock that the command must wait for, in a range with these `bounds`.
 #[inline]
@@ -67,7 +67,8 @@ fn first_in_the_way(wants: &[Want], rows: &mut dyn Rows) -> Result<Option<Bytes>
     Ok(None)
 }
 
-/// Most commands meet no lock, and this spares them working out what they want.
+/// Most commands meet no lock, and this spares them working out what they want. An id in another tag needs no look here: a
+/// [repeat in another order](crate::reordered) that has locked it has locked the same keys too.
 fn names_a_locked_row(
     (ops, watches): (&[Op], &[(Bytes, Mark)]),
     home: Option<&Bytes>,
@@ -79,7 +80,6 @@ fn names_a_locked_row(
         .iter()
         .filter(|op| is_own(once::keeper(op)))
         .filter_map(once::key_of)
-        .chain(ops.iter().filter(|_| reordered::are_sought(ops)).flat_map(|op| reordered::rows(op, is_own)))
         .map(|id| lock_key(Space::Once, &id));
     for lock in named.filter(|key| is_own(key)).map(|key| lock_key(Space::Data, key)).chain(ids) {
         if rows.get(Space::Locks, &lock)?.is_some() {

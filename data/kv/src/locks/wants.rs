@@ -39,7 +39,7 @@ pub fn wants(ops: &[Op], watches: &[(Bytes, Mark)]) -> Vec<Want> {
         wants.extend(id);
         if reordered::are_sought(ops) {
             let read = |key| Want { space: Space::Once, key, mode: Mode::Read, need: Need::Value };
-            wants.extend(reordered::rows(op, |_| true).map(read));
+            wants.extend(reordered::rows(op).map(read));
         }
     }
     wants.sort_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
