@@ -114,7 +114,7 @@ impl Env {
             clock,
             options,
             chain,
-            peers: Peers::new(me),
+            peers: Peers::new(me, options.least_scale),
             starts: Starts::default(),
             local: Local { is_replaying: true, started_at: clock.steady_ms, lapse, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
@@ -378,9 +378,8 @@ impl Environment for Env {
         match timer {
             Timer::Late => self.peers.short_patience(usual_ms) - self.peers.haste_ms(),
             Timer::Resend | Timer::Unanswered | Timer::Odds => self.peers.patience(usual_ms),
-            Timer::Question => self.peers.patience(usual_ms * self.peers.thinning()),
-            // With hundreds of partners a notice has its packets to itself, and would double those of a write.
-            Timer::Notice => usual_ms * self.peers.thinning().pow(2),
+            Timer::Question => self.peers.patience(usual_ms * self.peers.scale().thinning()),
+            Timer::Notice => self.peers.scale().notice_ms(usual_ms),
             Timer::Election => {
                 // Votes wait for a sync, and a slow disk must not make every attempt expire.
                 let sync_ms = self.local.sync_waiting_since.map_or(0, |since| self.now() - since);

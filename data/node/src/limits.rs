@@ -25,6 +25,8 @@ pub struct Options {
     /// time, and serves a tenth more. In a larger one the two added notes would mostly travel alone, and packets are what
     /// limits it. See `journal/decisions/early-entries.md`.
     pub early_members: u64,
+    /// The node acts as if its cluster were at least this large. That lets a small simulated one run a large one's code.
+    pub least_scale: crate::Scale,
 }
 
 impl Default for Options {
@@ -37,6 +39,7 @@ impl Default for Options {
             piece_bytes: 256 << 10,
             turn_work: 2048,
             early_members: 24,
+            least_scale: Default::default(),
         }
     }
 }
@@ -173,7 +176,7 @@ pub const FULL_LOG_PART: u64 = 16;
 pub const LEAST_FULL_LOG_BYTES: Lsn = 256 << 10;
 /// It waits no longer for a checkpoint, which may itself be waiting for space.
 pub const FULL_LOG_WAIT_MS: Millis = 2_000;
-/// They wait this much longer for each [`MANY_PARTNERS`], since a lost rack then brings every node dozens of copies.
+/// They wait this much longer for each [`MANY_NODES`], since a lost rack then brings every node dozens of copies.
 pub const THINNED_CHECKPOINT_MS: Millis = 250;
 /// Every process has saved its map several times by this height, which a quiet log reaches in six hours.
 pub const LONG_CHAIN_BLOCKS: Height = 4 * countersign_chain::limits::EMPTY_BLOCKS_PER_SAVE;
@@ -197,8 +200,11 @@ pub const PROBE_MS: Millis = 100;
 /// Routine pings go out at about one in this time, over all partners together.
 pub const ROUTINE_PING_MS: Millis = 25;
 pub const ROUTINE_PINGS_AT_ONCE: u64 = 8;
-/// Past this many partners, routine pings are too far apart to be what finds a failure, so they thin out further.
-pub const MANY_PARTNERS: u64 = 128;
+/// A partner stays one for this long after the last range that the two shared, and the node looks through its copies this often.
+pub const PARTNER_LAPSE_MS: Millis = 60_000;
+pub const REVIEW_PARTNERS_MS: Millis = 10_000;
+/// Each step of the [`Scale`](crate::Scale). With so many partners, routine pings are too far apart to be what finds a failure.
+pub const MANY_NODES: u64 = 128;
 /// Timeouts stretch with that by no more than this, or a failover would outlast the requests that wait for it.
 pub const MOST_CROWD_MS: Millis = 240;
 /// One peer's answers move the medians at most once in this part of the time between its routine pings. So a third of the
@@ -510,6 +516,8 @@ pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
 /// swamp the network, so in a cluster of more members than these a leader has only a few starting, and the fewest if it is busy.
 pub const UNPACED_MEMBERS: u64 = 64;
 pub const STARTING_MOVES: std::ops::RangeInclusive<u64> = 4..=12;
+/// In a cell it has up to this many times as many. An idle leader then starts all of a lost node's repairs together.
+pub const MOST_SHARING_MOVES: u64 = 8;
 /// A move counts among those until it ends, or for this long if it is stuck.
 pub const STARTING_MS: Millis = 4000;
 /// That of a range of this size counts only until it has a learner. The destination's intake then sets the pace.

@@ -309,11 +309,7 @@ impl Node {
     fn begin(&mut self, now: Now) {
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;
-        services.scheduler.begin_turn(
-            now.steady_ms,
-            self.heartbeats.cost.late_ms,
-            env.chain.map().serving_members(),
-        );
+        services.scheduler.begin_turn(now.steady_ms, self.heartbeats.cost.late_ms, env.peers.scale());
         env.local.piece_bytes = services.scheduler.piece_bytes(env.options.piece_bytes);
     }
 

@@ -153,7 +153,7 @@ pub fn shut_out_the_silent(
     Executor { env, replicas, .. }: &mut Executor,
     approvers_answered_at: Option<Millis>,
 ) {
-    let (now, patience) = (env.now(), env.peers.patience(SILENT_AFTER_MS) * env.peers.thinning());
+    let (now, patience) = (env.now(), env.peers.patience(SILENT_AFTER_MS) * env.peers.scale().thinning());
     env.starts.noted_at.retain(|_, at| now - *at < patience);
     for peer in env.peers.silent() {
         let silent_for = env.silent_for(peer);

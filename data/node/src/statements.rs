@@ -66,9 +66,8 @@ impl Teller {
             self.send_at = self.gather_until.min(now + STATEMENT_SPACING_MS);
             return;
         }
-        let members = env.chain.charter().members.len() as Millis;
-        let spacing_ms = STATEMENT_SPACING_MS.max(members * SPACING_MS_PER_MEMBER);
-        self.gather_until = env.after_about(members * GATHER_MS_PER_MEMBER);
+        let (spacing_ms, gather_ms) = env.peers.scale().statements_ms();
+        self.gather_until = env.after_about(gather_ms);
         let (mut due, mut statements) = (std::mem::take(&mut self.news), Vec::new());
         let repeats = now >= self.repeat_at;
         if repeats {

@@ -32,7 +32,7 @@ pub fn tick_copies(executor: &mut Executor) {
     let Executor { env, replicas, services, .. } = executor;
     let (is_all, changed) =
         (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
-    services.checkpoints.extra_spacing_ms = (env.peers.thinning() - 1) * THINNED_CHECKPOINT_MS;
+    services.checkpoints.extra_spacing_ms = env.peers.scale().extra_checkpoint_ms();
     env.peers.busy_copies = services.scheduler.waiting(Duty::Tick) as u64;
     services.scheduler.notice_ms = env.timeout(Timer::Notice);
     if is_all || !changed.is_empty() {

@@ -85,6 +85,8 @@ pub struct Outlook<'a> {
     pub haste_ms: Millis,
     pub approvers_miss: &'a dyn Fn(ProcessId) -> bool,
     pub approvers_hear: &'a dyn Fn(ProcessId) -> bool,
+    /// No range waits for any other node, so there is no need to go on without one.
+    pub is_partner: &'a dyn Fn(ProcessId) -> bool,
     pub site: &'a dyn Fn(ProcessId) -> Option<&'a str>,
 }
 
@@ -234,7 +236,7 @@ impl Alone {
 
     pub fn tick(
         &mut self,
-        Outlook { me, now, own, patience_ms, haste_ms, approvers_miss, approvers_hear, site }: Outlook,
+        Outlook { me, now, own, patience_ms, haste_ms, approvers_miss, approvers_hear, is_partner, site }: Outlook,
     ) {
         let gap_ms = self.ticked_at.replace(now).map_or(Millis::MAX, |at| now - at);
         self.paused_until = if gap_ms > OWN_PAUSE_MS { now + OWN_PAUSE_MS } else { self.paused_until };
@@ -300,7 +302,8 @@ impl Alone {
                 (pair.listed_since, pair.missed) = (None, pair.missed.map(|_| (now, 0)));
                 continue;
             }
-            if !sits_out && !is_late {
+            let is_stranger = !is_partner(node) && pair.listed_since.is_none();
+            if is_stranger || (!sits_out && !is_late) {
                 back.extend((pair.listed_since.is_some() && pair.missed.is_none()).then_some(node));
                 continue;
             }
@@ -389,6 +392,7 @@ mod tests {
                         haste_ms: 0,
                         approvers_miss,
                         approvers_hear: &|_| false,
+                        is_partner: &|_| true,
                         site: &|_| None,
                     });
                     let outs = [nodes[0].is_out(ProcessId(1)), nodes[1].is_out(ProcessId(0))];

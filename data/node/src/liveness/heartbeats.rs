@@ -288,7 +288,8 @@ impl Heartbeats {
         claims.find_away(patience_ms, || is_outnumbered(env), now);
         env.peers.alone.claims = claims;
         env.peers.alone.follow(&env.local.untold, now);
-        env.peers.alone.tick(Outlook {
+        let mut alone = std::mem::take(&mut env.peers.alone);
+        alone.tick(Outlook {
             me: env.me,
             now,
             own: able,
@@ -296,9 +297,11 @@ impl Heartbeats {
             haste_ms,
             approvers_miss,
             approvers_hear: &|node| self.approvers_hear(node),
+            is_partner: &|node| env.peers.is_partner(node),
             site,
         });
-        let gap_ms = if env.peers.thinning() > 1 { PROBE_MS } else { 0 };
+        env.peers.alone = alone;
+        let gap_ms = env.peers.scale().claims_gap_ms();
         let (approvers, start) =
             (env.chain.charter().with_role(Role::Approver), env.starts.saved.history.first_id());
         let slowness_ms = env.slowness_ms(env.me);
@@ -326,14 +329,14 @@ impl Heartbeats {
         self.suspects.insert(approver, (env.now(), suspects));
         let confirmed =
             self.suspects[&approver].1.iter().filter(|&&node| self.accusers(node) >= ENOUGH_APPROVERS);
-        confirmed.for_each(|&node| env.peers.probe_for_approvers(node));
+        confirmed.for_each(|&node| env.peers.probe(node));
     }
 
     /// If it changes, the ranges that this node leads may have a better leader.
     fn set_isolation(&mut self, nodes: Vec<ProcessId>, env: &mut Env) {
         let (routers, on_probation) = (self.complaints.len() as u16, self.cost.on_probation);
-        let is_unsettled =
-            self.relapses.is_unsettled(env.now(), on_probation, env.peers.thinning()) || env.lacks_receipts();
+        let is_unsettled = self.relapses.is_unsettled(env.now(), on_probation, env.peers.scale().crowding())
+            || env.lacks_receipts();
         let isolation =
             Isolation { routers, on_probation, is_unsettled, nodes, ..env.local.isolation.clone() };
         env.peers.has_changed |=
@@ -364,6 +367,7 @@ impl Heartbeats {
     ) {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
+        env.peers.note_size(env.chain.map().serving_members(), charter.with_role(Role::Node).count() as u64);
         self.touch.tick(env);
         self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
         // The next pong restores it. A node without partners gets none.

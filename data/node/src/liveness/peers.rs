@@ -17,6 +17,7 @@ use countersign_types::{Millis, ProcessId};
 use self::slow_answer::SlowAnswer;
 use super::alone::Alone;
 use crate::limits::*;
+use crate::scale::Scale;
 
 /// A node is in a loop of failures once it has started this often, and has never run for as long as a death takes.
 const LOOP_RETURNS: u32 = 3;
@@ -25,8 +26,8 @@ const LOOP_RETURNS: u32 = 3;
 struct State {
     wanted: bool,
     suspected: bool,
-    /// It is pinged only for the approvers' sake. Nothing here waits for it, so its silence holds nothing up.
-    is_stranger: bool,
+    /// For a partner, when it was last seen to share a range. The silence of any other node holds nothing up here.
+    shared_at: Option<Millis>,
     /// The next ping is due soon, even if the node has long been silent.
     is_urgent: bool,
     pinged_at: Option<Millis>,
@@ -76,6 +77,10 @@ pub struct Peers {
     states: Vec<State>,
     /// The nodes that share a range with this one, by when each was last pinged.
     partners: BTreeSet<(Option<Millis>, ProcessId)>,
+    reviewed_at: Millis,
+    /// The cluster's size, or the least that the node takes it for.
+    size: Scale,
+    least_size: Scale,
     /// Includes every node that is wanted, awaited or silent, so that a tick need look at no others.
     watched: BTreeSet<ProcessId>,
     pub alone: Alone,
@@ -108,8 +113,16 @@ fn follow(median: &mut Millis, sample: Millis) {
 }
 
 impl Peers {
-    pub fn new(me: ProcessId) -> Self {
-        Self { me, ..Self::default() }
+    pub fn new(me: ProcessId, least_size: Scale) -> Self {
+        Self { me, size: least_size, least_size, ..Self::default() }
+    }
+
+    pub fn note_size(&mut self, members: u64, nodes: u64) {
+        self.size = Scale { members, nodes: nodes.saturating_sub(1), partners: 0 }.at_least(self.least_size);
+    }
+
+    pub fn scale(&self) -> Scale {
+        Scale { partners: self.size.partners.max(self.partners.len() as u64), ..self.size }
     }
 
     fn get(&self, node: ProcessId) -> Option<&State> {
@@ -216,7 +229,7 @@ impl Peers {
     }
 
     fn routine_ms(&self) -> Millis {
-        PROBE_MS.max(self.partners.len() as u64 * ROUTINE_PING_MS * self.thinning())
+        PROBE_MS.max(self.partners.len() as u64 * ROUTINE_PING_MS * self.scale().thinning())
     }
 
     /// Takes note of a node's memory for unapplied entries, and returns the least that any has.
@@ -267,7 +280,7 @@ impl Peers {
 
     pub fn is_long_cut_off(&self, node: ProcessId, now: Millis) -> bool {
         let since = self.get(node).and_then(|state| state.cut_off_since);
-        since.is_some_and(|since| now - since >= CUT_OFF_AFTER_MS * self.thinning())
+        since.is_some_and(|since| now - since >= CUT_OFF_AFTER_MS * self.scale().thinning())
     }
 
     pub fn silent(&self) -> impl Iterator<Item = ProcessId> {
@@ -282,18 +295,37 @@ impl Peers {
             .map(|(node, _)| node)
     }
 
-    /// A node that asks after this one may be back. It is pinged in turn, since it compares its cost with this node's,
-    /// which would otherwise lack the network's part.
+    /// A node that asks after this one may be back.
     pub fn note_ping(&mut self, node: ProcessId) {
-        self.add_partner(node);
         let state = self.entry(node);
         state.wanted |= state.silent_since.is_some();
     }
 
-    pub fn add_partner(&mut self, node: ProcessId) {
-        let pinged_at = self.entry(node).pinged_at;
-        self.entry(node).is_stranger = false;
-        self.partners.insert((pinged_at, node));
+    pub fn add_partner(&mut self, node: ProcessId, now: Millis) {
+        let state = self.entry(node);
+        let pinged_at = state.pinged_at;
+        if state.shared_at.replace(now).is_none() {
+            self.partners.insert((pinged_at, node));
+        }
+    }
+
+    pub fn is_partner(&self, node: ProcessId) -> bool {
+        self.get(node).is_some_and(|state| state.shared_at.is_some())
+    }
+
+    /// Now and then, goes through the members of this node's ranges, and forgets the partners that are no longer among them.
+    pub fn review_partners(&mut self, members: impl Iterator<Item = ProcessId>, now: Millis) {
+        if now - self.reviewed_at < REVIEW_PARTNERS_MS {
+            return;
+        }
+        self.reviewed_at = now;
+        let me = self.me;
+        members.filter(|&node| node != me).for_each(|node| self.add_partner(node, now));
+        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+            if state.shared_at.take_if(|at| now - *at >= PARTNER_LAPSE_MS).is_some() {
+                self.partners.remove(&(state.pinged_at, node));
+            }
+        }
     }
 
     pub fn probe(&mut self, node: ProcessId) {
@@ -301,19 +333,12 @@ impl Peers {
         self.watched.insert(node);
     }
 
-    /// Approvers miss the node, and want every other's word on it.
-    pub fn probe_for_approvers(&mut self, node: ProcessId) {
-        let pinged_at = self.entry(node).pinged_at;
-        self.entry(node).is_stranger = !self.partners.contains(&(pinged_at, node));
-        self.probe(node);
-    }
-
     pub fn hurry(&mut self, node: ProcessId) {
         self.probe(node);
         self.entry(node).is_urgent = true;
     }
 
-    /// The nodes that share a range with this one, or have asked after it.
+    /// The nodes that share a range with this one, or lately did.
     pub fn partners(&self) -> impl Iterator<Item = ProcessId> {
         self.partners.iter().map(|&(_, node)| node)
     }
@@ -327,19 +352,13 @@ impl Peers {
     /// The one rule by which timeouts stretch. When hundreds of nodes all lag, the elections and repeats that timeouts
     /// set off would keep them so. A large cluster therefore also allows for what its nodes' loops and disks cost.
     pub fn patience(&self, timeout: Millis) -> Millis {
-        let crowd_ms = (self.thinning() - 1) * (self.round_trip_ms + self.usual_cost_ms);
+        let crowd_ms = (self.scale().crowding() - 1) * (self.round_trip_ms + self.usual_cost_ms);
         self.short_patience(timeout) + MOST_CROWD_MS.min(ROUND_TRIPS_OF_PATIENCE * crowd_ms)
     }
 
     /// For a timeout that sets off only a question or a ping. Two of those come before a peer is even missed.
     pub fn short_patience(&self, timeout: Millis) -> Millis {
         timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms + self.congestion_ms()
-    }
-
-    /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
-    /// partners, and if it is only swamped then hundreds of them would keep it so.
-    pub fn thinning(&self) -> u64 {
-        1 + self.partners.len() as u64 / MANY_PARTNERS
     }
 
     /// Stands in for the round trips that never end, and for the notes that queue behind thousands of others.
@@ -405,7 +424,7 @@ impl Peers {
     /// Notices silences, and returns the nodes to ping.
     pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
-        let thinning = self.thinning();
+        let (thinning, crowding) = (self.scale().thinning(), self.scale().crowding());
         let routine_ms = self.routine_ms();
         let patience =
             [self.patience(SILENT_AFTER_MS), self.patience(SUSPECT_SILENT_AFTER_MS) - self.haste_ms()];
@@ -430,6 +449,8 @@ impl Peers {
             if state.slow_answer.take_if(|it| it.has_lapsed(now)).is_some() && state.silent_since.is_some() {
                 self.changed.insert(node);
             }
+            // Only its partners wait for a node, but when approvers miss it, all ask after it.
+            let thinning = if state.shared_at.is_some() { thinning } else { crowding };
             let interval = match state.silent_since {
                 Some(_) if state.is_retired => return true,
                 Some(_) if state.is_urgent => PROBE_MS,
@@ -457,12 +478,12 @@ impl Peers {
         let routine = routine.take_while(|(at, _)| at.is_none() || self.routine_pings.take(now, pace, 1));
         due.extend(routine.map(|&(at, node)| (true, at, node)));
         let is_expected = |node: &ProcessId| {
-            self.get(*node).is_some_and(|it| !(it.is_dead || it.is_retired || it.is_stranger))
+            self.get(*node).is_some_and(|it| it.shared_at.is_some() && !(it.is_dead || it.is_retired))
         };
         let silent = Vec::from_iter(self.silent().filter(is_expected));
         self.silent_count = (silent.len() - self.lost_with_a_site(&silent)) as u64;
         // A failover waits for a first probe. The rest take turns.
-        due.sort_unstable_by_key(|&it @ (.., node)| (self.states[usize::from(node.0)].is_stranger, it));
+        due.sort_unstable_by_key(|&it @ (.., node)| (!self.is_partner(node), it));
         due.truncate(self.pings.available(now, PINGS) as usize);
         self.pings.charge(now, PINGS, due.len() as u64);
         for &(_, pinged_at, node) in &due {

@@ -313,7 +313,7 @@ impl Work {
             return Next::Wait;
         }
         // In a large cluster an answer is more likely late than lost, and asking again makes it later.
-        self.ask_at = env.now() + env.peers.patience(ASK_CONSENT_MS * env.peers.thinning());
+        self.ask_at = env.now() + env.peers.patience(ASK_CONSENT_MS * env.peers.scale().thinning());
         let (shape, step) = (copy.shape(), pending.step());
         let counts = |seat: &Seat| match step {
             Step::Promote | Step::Join { .. } => true,

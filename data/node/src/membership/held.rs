@@ -18,7 +18,6 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replicas::Replicas;
-use crate::work::scheduler::time_to_start_ms;
 
 #[derive(Clone, Copy)]
 struct Wait {
@@ -53,7 +52,7 @@ impl HeldRepairs {
             // The leader may lead every range that it votes in, and start this one's move last.
             let leader = copy.leader(env).filter(|_| holder.1 == Stage::Waiting);
             let ahead = leader.and_then(|seat| open.get(&seat.node).copied()).unwrap_or(0);
-            let paced_ms = paced_ms.max(time_to_start_ms(ahead, map.serving_members()));
+            let paced_ms = paced_ms.max(env.peers.scale().time_to_start_ms(ahead));
             if now - since >= REPAIR_HELD_MS + paced_ms {
                 let detail =
                     format!("the repair has waited {} s for it to take the next step", (now - since) / 1_000);

@@ -68,7 +68,7 @@ impl DiskAge {
         let ((end, since), now) = (self.idle, env.clock.steady_ms);
         if end != wal.end() {
             self.idle = (wal.end(), now);
-        } else if now - since >= HEARTBEAT_MS * env.peers.thinning()
+        } else if now - since >= HEARTBEAT_MS * env.peers.scale().thinning()
             && wal.waiting_since.is_none()
             && !env.local.disk_full
         {

@@ -9,6 +9,7 @@ use countersign_types::rate::{Bucket, Rate};
 use countersign_types::{Millis, RangeId};
 
 use crate::limits::*;
+use crate::scale::Scale;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
@@ -62,11 +63,6 @@ pub enum Duty {
 
 const DUTIES: usize = Duty::StartMove as usize + 1;
 
-/// How long a node in a cluster of this many members may take to start so many moves, however busy or far it is.
-pub fn time_to_start_ms(moves: u64, members: u64) -> Millis {
-    if members > UNPACED_MEMBERS { moves * STARTING_MS / *STARTING_MOVES.start() } else { 0 }
-}
-
 impl Duty {
     /// The rate of a background duty, and what each step takes of it.
     fn pace(self) -> Option<(Rate, u64)> {
@@ -106,7 +102,7 @@ pub struct Scheduler {
     /// Of [`LOAD_PARTS`], those that background work gives up. One is always left.
     yielded_parts: u64,
     now: Millis,
-    members: u64,
+    scale: Scale,
     pub notice_ms: Millis,
     images: Bucket,
     /// How long images have been giving way, unless there are none to take.
@@ -127,9 +123,9 @@ impl Scheduler {
 
     /// A rate of requests cannot show how much is to spare, as machines differ, and nor can busy time, which background
     /// work itself fills. What shows it is how long a request waits for its turn: `late_ms`.
-    pub fn begin_turn(&mut self, now: Millis, late_ms: f64, members: u64) {
+    pub fn begin_turn(&mut self, now: Millis, late_ms: f64, scale: Scale) {
         let elapsed = now - std::mem::replace(&mut self.now, now);
-        self.members = members;
+        self.scale = scale;
         self.yielded_parts = (((late_ms - PROMPT_MS) / LATE_MS_PER_PART) as u64).min(LOAD_PARTS - 1);
         if let Some(yielded_ms) = self.yielded_ms.as_mut().filter(|_| self.yielded_parts > LOAD_PARTS / 2) {
             *yielded_ms += elapsed.min(IMAGE_BURST_MS);
@@ -170,8 +166,9 @@ impl Scheduler {
     /// How many moves the node may be starting at once. Each that ends makes room for the next, so moves start as fast as
     /// the network, the disks and the other nodes get them done, whichever of those is short.
     pub fn starting_window(&self) -> usize {
-        let share = STARTING_MOVES.end() * (LOAD_PARTS - self.yielded_parts) / LOAD_PARTS;
-        if self.members > UNPACED_MEMBERS { share.max(*STARTING_MOVES.start()) as usize } else { usize::MAX }
+        self.scale.starting_moves().map_or(usize::MAX, |moves| {
+            (moves.end() * (LOAD_PARTS - self.yielded_parts) / LOAD_PARTS).max(*moves.start()) as usize
+        })
     }
 
     pub fn refund(&mut self, duty: Duty, cost: u64) {
@@ -226,7 +223,7 @@ mod tests {
     fn by_second(seconds: u64, late_ms: f64, mut step: impl FnMut(&mut Scheduler) -> u64) -> Vec<u64> {
         let mut scheduler = Scheduler::default();
         let mut turn = |now: Millis| {
-            scheduler.begin_turn(now + 5, late_ms, 450);
+            scheduler.begin_turn(now + 5, late_ms, Scale { members: 450, nodes: 449, partners: 449 });
             step(&mut scheduler)
         };
         (0..seconds).map(|second| (0..200).map(|at| turn(second * 1000 + at * 5)).sum()).collect()

@@ -51,6 +51,7 @@ mod splits;
 mod stalls;
 mod stand_ins;
 mod stops;
+mod strangers;
 mod tags;
 mod transactions;
 mod unnoticed;
