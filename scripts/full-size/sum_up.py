@@ -1,175 +1,166 @@
 #!/usr/bin/env python3
-"""Sums up what `step pack` has left. FOLDER has a folder for each machine, with its packs inside."""
+"""Sums up a full-size run. FETCHED holds, at any depth, a folder for each machine that ends in its number.
+
+Pairs of times are p50/p99 in ms. Triples are for half, nine tenths and the last.
+"""
 
 import argparse
-import itertools
 import json
-import tarfile
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable
 from pathlib import Path
 
-from sample import STEP, Json
+from machine import quantiles
+from record import Json
+from records import BUSY, PRODUCT, Records, Span, add, cores, spread
 
-KINDS = ("machine", "network", "status", "trial", "logs", "outs")
-
-
-class Run:
-    def __init__(self, folder: Path, device: str | None) -> None:
-        self.device = device
-        # By kind, and then by machine.
-        self.records: dict[str, dict[str, list[Json]]] = {kind: defaultdict(list) for kind in KINDS}
-        # A pack may have been fetched more than once.
-        packs = {(path.parent.name, path.name): path for path in folder.rglob("lot-*.tgz")}
-        for (machine, _), path in sorted(packs.items()):
-            with tarfile.open(path) as pack:
-                for member in pack:
-                    if (kind := Path(member.name).name) in KINDS and (file := pack.extractfile(member)):
-                        self.records[kind][machine] += map(json.loads, file)
-
-    def all(self, kind: str) -> list[Json]:
-        return [record for records in self.records[kind].values() for record in records]
-
-    def trials(self) -> dict[str, list[Json]]:
-        """Each has a part from every generator."""
-        found = defaultdict(list)
-        for part in sorted(self.all("trial"), key=lambda part: part["t"]):
-            found[part["name"]].append(part)
-        return found
+WAYS = (("reads", "writes"), ("reads",), ("writes",))
+LEFT_OUT = "it goes on without a peer"
 
 
-def within(records: Iterable[Json], start: float, end: float) -> list[Json]:
-    return [record for record in records if start <= record["t"] <= end]
+def trials(run: Records) -> None:
+    """Each steady load."""
+    for window in (each for each in run.windows if "lost" not in each):
+        name, span = window["name"], (window["start"], window["start"] + window["seconds"])
+        parts = run.named("load", name) + run.named("single", name)
+        rate = sum(each["served"] for each in run.named("load", name)) / window["seconds"] or 1
+        it = run.usage(run.it.machines, span)
+        counts = (f"{sum(each.get(n, 0) for each in parts)} {n}" for n in ("errors", "unsent", "wrong"))
+        print(f"{name}: {rate / 1000:.0f}k;", ", ".join(counts))
+        for kind in ("single", "load"):
+            times = (quantiles(run.latencies(kind, name, ways=ways)[0]) for ways in WAYS)
+            print("    {}: {}; reads {}, writes {}".format(kind, *times))
+        print(f"    {it['net', run.device + '.out'] / rate:.2f} packets: {run.links(name, rate)}")
+        used = {
+            "product": cores(it, *PRODUCT),
+            "routers": cores(it, "router"),
+            "tunnels": cores(it, *run.tunnel),
+        }
+        used["all"] = sum(it["cpu", place] for place in BUSY)
+        print("    us:", ", ".join(f"{what} {count * 1e6 / rate:.0f}" for what, count in used.items()))
+        for role, machines in {"node": run.it.node_machines, "router": run.it.router_machines}.items():
+            print(f"    {run.loops(machines, role, span)}; bare {run.bare(machines, span)}")
+            print(f"        {run.shares(machines, span)}")
 
 
-def quantiles_ms(records: Iterable[Json], field: str) -> str:
-    counts = Counter[int]()
-    for record in records:
-        counts.update({int(step): count for step, count in record[field].items()})
-    steps = sorted(counts)
-    reached = list(zip(steps, itertools.accumulate(counts[step] for step in steps), strict=True))
-    found = (
-        next((step for step, count in reached if count >= share * counts.total()), 0)
-        for share in (0.5, 0.99, 1)
-    )
-    return "/".join(f"{STEP**step / 1000:.1f}" for step in found)
+class Loss:
+    """One rack's loss. Times are seconds from the cut."""
 
+    def __init__(self, run: Records, window: Json) -> None:
+        self.run, self.name, self.label, self.lost = run, window["name"], window["label"], window["lost"]
+        self.start, self.end = window["start"], window["start"] + window["seconds"]
+        self.hosts = run.hosts(window["build"])
+        self.nodes = [machine for machine in run.it.node_machines if machine not in self.lost]
+        heard = [run.samples("network", m, (self.start, self.end - 1))[-1]["heard"] for m in self.lost]
+        self.cut: float = min(heard)
+        kept_at = min(each["t"] for each in run.all["log"] if each["t"] > self.start)
+        logs = (each for each in run.all["log"] if kept_at <= each["t"] < kept_at + 30)
+        self.logs = [each for each in logs if each["m"] in self.nodes]
+        self.audit = next(each for each in run.all["audit"] if each["label"] == self.label)
+        print(f"\n{self.name}: cut {self.cut - self.start:.1f} s in, over {max(heard) - self.cut:.2f} s")
 
-def print_machines(run: Run, start: float, end: float, rate: float) -> None:
-    roles: dict[str, list[tuple[str, list[Json]]]] = defaultdict(list)
-    for name, records in run.records["machine"].items():
-        if len(samples := [each for each in within(records, start, end) if "role" in each]) > 1:
-            roles[samples[0]["role"]].append((name, samples))
-    all_cores = all_packets = 0.0
-    for role, machines in sorted(roles.items()):
-        cores, stolen, mb, trips, routed = [], [], [], [], Counter[str]()
-        for name, samples in machines:
-            first, last = samples[0], samples[-1]
-            seconds, pairs = last["t"] - first["t"], zip(first["processes"], last["processes"], strict=True)
-            cores += [(after["cpu_s"] - before["cpu_s"]) / seconds for before, after in pairs]
-            mb += [process["mb"] for process in last["processes"]]
-            stolen.append((last["cpu"][7] - first["cpu"][7]) / (sum(last["cpu"]) - sum(first["cpu"])))
-            sent = {
-                device: count - first["packets"].get(device, 0) for device, count in last["packets"].items()
-            }
-            all_packets += (sent[run.device] if run.device else max((sent | {"lo": 0}).values())) / seconds
-            trips += within(run.records["network"][name], start, end)
-            if counts := [each["router"] for each in samples if "router" in each]:
-                routed += Counter(counts[-1]) - Counter(counts[0])
-        all_cores += sum(cores)
-        print(
-            f"  {role}s: {sum(cores):.1f} cores; at most {max(cores):.2f} each, {max(mb)} MB,",
-            f"{max(stolen):.0%} stolen; bare network {quantiles_ms(trips, 'trips')}",
-            dict(routed) or "",
+    def logged(self, action: str) -> list[float]:
+        events = ((at, count) for (at, what, _), count in self.audit["events"] if what == action)
+        times = [at / 1000 - self.cut for at, count in events for _ in range(count)]
+        print(f"  in the log, {action}: {len(times)}, first {min(times, default=0):.1f}, {spread(times)}")
+        return times
+
+    def phase(self, title: str, message: str, keep: Callable[[float, str], bool]) -> dict[int, float]:
+        """When each machine last logged the message about something new."""
+        done: defaultdict[int, float] = defaultdict(float)
+        for log in self.logs:
+            kept = [(at - self.cut, what) for at, what in log["events"].get(message, ()) if at > self.cut]
+            # A peer counts when it is first left out, and a range at its last step.
+            ordered = kept[::-1] if message == LEFT_OUT else kept
+            for at in {what: at for at, what in ordered if keep(at, what)}.values():
+                done[log["m"]] = max(done[log["m"]], at)
+        print(f"  {title}: {spread(done.values())} on {len(done)} machines")
+        return done
+
+    def clients(self, title: str, times: Span) -> None:
+        run, span = self.run, (self.cut + times[0], self.cut + times[1])
+        print(f"  {title}, {times[0]:.1f} to {min(times[1], self.end - self.cut):.1f}:")
+        for kind in ("load", "single"):
+            counts, errors = run.latencies(kind, self.name, span)
+            writes = quantiles(run.latencies(kind, self.name, span, ("writes",))[0])
+            worst = quantiles(counts, (0.5, 0.99, 1))
+            print(f"      {kind}: {counts.total()} served, {errors} failed, {worst}; writes {writes}")
+        print(f"      {run.loops(run.it.control_machines, 'approver', (span[0], min(span[1], self.end)))}")
+
+    def tell(self) -> None:
+        run, cut = self.run, self.cut
+        out = self.phase("lost peers left out", LEFT_OUT, lambda _, peer: self.hosts[peer] in self.lost)
+        died, _, moved = (self.logged(action) or [self.end - cut] for action in ("died", "move", "moved"))
+        self.phase("last image taken", "image taken", lambda at, _: at < max(moved) + 1)
+        whole = self.phase(
+            "last change of members", "membership committed", lambda at, _: at < max(moved) + 1
         )
-    print(f"  an operation: {all_cores * 1e6 / rate:.0f} us, {all_packets / rate:.2f} packets")
+        outcomes = add({f"{what} {how}": count} for (_, what, how), count in self.audit["events"])
+        print(f"  the log has {dict(outcomes)}, and {self.audit['violations']} violations")
+        marks = [self.start - cut, -0.5, 3, min(died), max(moved), 1e9]
+        for number, title in enumerate(("before", "first 3 s", "until the deaths", "repair", "after")):
+            self.clients(title, (marks[number], marks[number + 1]))
+        self.clients("from the cut", (-0.5, 1e9))
+        seconds = {
+            at: (cut + at, cut + at + 1) for at in range(int(self.start - cut), int(self.end - cut) + 9)
+        }
+        failed = {at: run.latencies("load", self.name, span)[1] for at, span in seconds.items()}
+        print("  failed by second:", {at: count for at, count in failed.items() if count})
+        singles = (quantiles(run.latencies("single", self.name, seconds[at])[0]) for at in seconds if at < 30)
+        print(f"  single by second, from {min(seconds)}:", *singles)
+        loads = run.named("load", self.name)
+        print("  never sent:", sum(it["unsent"] for it in loads), "wrong:", sum(it["wrong"] for it in loads))
+        print("  routers:", dict(add(each["counts"] for each in run.named("routed", self.name))))
+        for kind in ("written", "read"):
+            lines = (each["lines"] for each in run.all[kind] if each["label"] == self.label)
+            print(f"  {kind}:", dict(add(json.loads(it[-1]) if it else {"missing": 1} for it in lines)))
+        span = (cut, cut + sorted(whole.values() or [0])[int(len(whole) * 0.9)])
+        print(f"  nodes' machines up to the 90%: {run.shares(self.nodes, span)}")
+        print(f"      {run.loops(self.nodes, 'node', span)}; bare {run.bare(self.nodes, span)}")
+        for title, done in {"leave out": out, "repair": whole}.items():
+            for at, machine in sorted(((at, machine) for machine, at in done.items()), reverse=True)[:5]:
+                print(f"  last to {title}, {at:.1f}: {run.describe(machine, (cut, cut + max(3, at)))}")
+        last = Counter(self.hosts[node] for nodes in self.audit["last"] for node in nodes)
+        print("  machines in the last 30 moves:", [it for it in last.most_common(9) if it[0] in self.nodes])
+        events = (event for log in self.logs for event in log["events"].get(LEFT_OUT, ()))
+        peers = (self.hosts[peer] for at, peer in events if self.start < at < self.end)
+        outs = Counter(machine for machine in peers if machine not in self.lost)
+        print(f"  live nodes were left out {outs.total()} times")
+        for machine, count in outs.most_common(5):
+            print(f"      {count}: {run.describe(machine, (self.start, self.end))}")
 
 
-def print_states(run: Run, start: float, end: float) -> None:
-    if answers := [each for each in within(run.all("status"), start, end) if "failed" not in each]:
-        fields = ("suspect", "dead", "slow", "under_replicated", "without_majority", "moves_open", "took_s")
-        most = {field: max(each.get(field, 0) for each in answers) for field in fields}
-        before, after = answers[0]["elections"], answers[-1]["elections"]
-        elections = sum(after[node] - before[node] for node in before.keys() & after.keys())
-        print(f"  {elections} elections; at most", {field: value for field, value in most.items() if value})
-    outs = Counter(peer for each in run.all("outs") for at, peer in each["outs"] if start <= at <= end)
-    print(f"  {len(outs)} nodes were left out, {outs.total()} times in all", dict(outs.most_common(4)) or "")
+def losses(run: Records) -> None:
+    """Each rack's loss."""
+    for window in run.windows:
+        if "lost" in window:
+            Loss(run, window).tell()
 
 
-def loads(run: Run) -> None:
-    """Each trial, with what it cost. Times are p50/p99/the slowest, in ms."""
-    for name, parts in run.trials().items():
-        intervals = [interval for part in parts for interval in part["histograms"].values()]
-        start, seconds = min(map(int, parts[0]["histograms"])) / 1000, parts[0]["seconds"]
-        served, unsent, wrong = (
-            sum(part[field] for part in parts) for field in ("served", "unsent", "wrong")
-        )
-        print(
-            f"{name} at {start:.0f}, {len(parts)} generators: {served / seconds:.0f} a second;",
-            f"reads {quantiles_ms(intervals, 'reads')}, writes {quantiles_ms(intervals, 'writes')};",
-            f"{sum(each['errors'] for each in intervals)} failed, {unsent} unsent, {wrong} wrong",
-            *{part["last_error"][:90] for part in parts},
-        )
-        print_machines(run, start, start + seconds, max(1, served / seconds))
-        print_states(run, start, start + seconds)
-
-
-def seconds(run: Run) -> None:
-    """Each second of each trial: served, failed, reads and writes."""
-    for name, parts in run.trials().items():
-        by_second = defaultdict(list)
-        for part in parts:
-            for at_ms, interval in part["histograms"].items():
-                by_second[int(at_ms) // 1000].append(interval)
-        for at, intervals in sorted(by_second.items()):
-            served = sum(sum(each[kind].values()) for each in intervals for kind in ("reads", "writes"))
-            failed = sum(each["errors"] for each in intervals)
-            print(
-                name, at, served, failed, quantiles_ms(intervals, "reads"), quantiles_ms(intervals, "writes")
-            )
-
-
-def routers(run: Run) -> None:
-    """Each second: what all routers together have counted, and the bare network from their machines."""
-    counts, trips = defaultdict[int, Counter[str]](Counter), defaultdict(list)
-    for name, records in run.records["machine"].items():
-        if samples := [each for each in records if each.get("router")]:
-            for before, after in itertools.pairwise(samples):
-                counts[int(before["t"])] += Counter(after["router"]) - Counter(before["router"])
-            for probe in run.records["network"][name]:
-                trips[int(probe["t"])].append(probe)
-    for at, counted in sorted(counts.items()):
-        print(at, quantiles_ms(trips[at], "trips"), *(f"{field}={count}" for field, count in counted.items()))
-
-
-def status(run: Run) -> None:
-    """Each answer of `countersign status`, which shows a repair's progress."""
-    for answer in run.all("status"):
-        shown = answer | {"elections": sum(answer.get("elections", {}).values()), "slow_nodes": None}
-        print(*(f"{field}={value}" for field, value in shown.items() if value))
-
-
-def logs(run: Run) -> None:
-    """The logs' messages, commonest first, each with an example."""
-    counts, examples = Counter[str](), {}
-    for record in run.all("logs"):
-        counts[record["message"]] += record["count"]
-        examples[record["message"]] = record["example"]
-    for message, count in counts.most_common():
-        print(count, examples[message])
+def profiles(run: Records) -> None:
+    """Where one machine of each role spent each trial."""
+    for each in run.all["profile"]:
+        print(f"\n{each['name']}, {run.it.role(each['m'])}:", *each["rows"], sep="\n  ")
 
 
 def main() -> None:
-    views = {view.__name__: view for view in (loads, seconds, routers, status, logs)}
-    epilog = "\n".join(f"{name}: {view.__doc__}" for name, view in views.items())
+    views = {view.__name__: view for view in (trials, losses, profiles)}
     parser = argparse.ArgumentParser(
-        description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=__doc__,
+        epilog="\n".join(f"{name}: {view.__doc__}" for name, view in views.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("folder", type=Path)
-    parser.add_argument("view", choices=views)
-    parser.add_argument("--device", help="whose packets count; by default, the busiest but loopback")
+    parser.add_argument("fetched", type=Path)
+    parser.add_argument("kit", type=Path)
+    parser.add_argument("views", nargs="+", choices=views)
+    parser.add_argument("--device", default="lo", help="the network device whose packets count")
+    parser.add_argument("--tunnel", action="append", default=[], help="a process that carries the packets")
     options = parser.parse_args()
-    views[options.view](Run(options.folder, options.device))
+    run = Records(options.fetched, options.kit, options.device, options.tunnel)
+    for crash in run.all["crash"] + run.all["broken"]:
+        print(f"machine {crash['m']} failed a step:", crash.get("text", crash.get("errors")))
+    for view in options.views:
+        views[view](run)
 
 
 if __name__ == "__main__":
