@@ -49,8 +49,13 @@ fn rebuild_without(cluster: &mut Cluster, lost: &[ProcessId], survivor: ProcessI
         let voters = cluster.map().voters(range);
         2 * voters.iter().filter(|seat| lost.contains(&seat.node)).count() >= voters.len()
     };
+    // A range that a split has drawn elsewhere may have another survivor.
+    let source = |range| {
+        let left = cluster.map().voters(range).into_iter().map(|seat| seat.node);
+        left.filter(|node| !lost.contains(node)).max_by_key(|&node| node == survivor).unwrap_or(survivor)
+    };
     let mut ranges: Vec<_> =
-        cluster.map().ranges().filter(is_stopped).map(|range| (range, survivor)).collect();
+        cluster.map().ranges().filter(is_stopped).map(|range| (range, source(range))).collect();
     ranges.sort_unstable();
     cluster.order_rebuild(ranges);
     cluster.run_until("the rebuild was logged", |it| it.map().is_replaced(FIRST));
