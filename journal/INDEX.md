@@ -115,6 +115,7 @@
 - [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but starved I/O, and was taken out.
 - [A router serves its nodes between its clients](decisions/nodes-between-clients.md). Under mixed traffic it takes about 0.7 ms off the median write, and about 1 ms off the p99 of an ordinary moment. Stalls still set the p99 of a whole run, so no higher rate within 10 ms is shown.
 - [One packet in flight on a congested link](decisions/one-packet-in-flight.md). Nothing made a large cluster send fewer packets to a machine that could not carry them, so its queues grew for seconds. A link whose probe is late now uses Nagle's algorithm.
+- [One scale, and partners that lapse](decisions/one-scale.md). A node reads two sizes, its partners and its cluster, in one place. Partners lapse, so that cells do not decay into all-to-all.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Letting streaming clients' sockets rest](decisions/resting-sockets.md). A router served a quarter of its streaming sockets in each turn. That cost the nodes' loops a tenth more CPU, and did not raise the rate within 10 ms. So it was taken out.
@@ -260,6 +261,7 @@
 - [What the change feed costs](measurements/cost-of-the-feed.md)
 - [What the fixes cost in speed](measurements/cost-of-the-fixes.md). Peaks and lone writes, before and after the fixes.
 - [Every command, beside the last release](measurements/every-command-again.md). Most commands take what they took in `5afc9e75`, or up to twice that. Nothing stood out enough to mend.
+- [Where the main job's time goes at `99e6cc69`](measurements/everyone-talks-to-everyone.md). On 450 nodes the product did not hold its load through a rack's loss. Machines mostly sent packets, and a prototype of cells doubled the peak.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
 - [One history and the other wrong answers, against their targets](measurements/one-history-against-its-targets.md). The protocol and the fixes were built. The target for speed was missed, some seeds fail, and honest clusters have one new way to stop.
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
