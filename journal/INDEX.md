@@ -119,6 +119,7 @@
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Letting streaming clients' sockets rest](decisions/resting-sockets.md). A router served a quarter of its streaming sockets in each turn. That cost the nodes' loops a tenth more CPU, and did not raise the rate within 10 ms. So it was taken out.
+- [Rounds](decisions/rounds.md). A loop that many links keep busy sleeps on the clock between turns, for as long as the round trip or its wait for a core calls for. A cell of 16 nodes holds about 1.6 times as much within 10 ms.
 - [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
 - [Snapshots and slow leaders](decisions/snapshots-and-slow-leaders.md). In a large cluster, slow nodes hold first and may pause for longer. That cures staged failures on 12 nodes, and has not run at full size.

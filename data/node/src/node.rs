@@ -306,6 +306,11 @@ impl Node {
             || services.background.has_results()
     }
 
+    /// `None` unless it has nothing to do but wait for its log. Then it is whether a flush would find more of that synced.
+    pub fn log_progress(&mut self) -> Option<bool> {
+        if self.has_backlog() { None } else { self.executor.services.wal.progress() }
+    }
+
     fn begin(&mut self, now: Now) {
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;

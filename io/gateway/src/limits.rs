@@ -37,8 +37,6 @@ pub(crate) const LOGIN_WITHIN_MS: Millis = 60_000;
 /// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
 /// among them. So input is read and dropped until the client closes too, or for at least this long.
 pub(crate) const LINGER_MS: Millis = 1_000;
-/// A client that waits for each reply sends its next request within this time.
-pub(crate) const PROMPT_MS: Millis = 4;
 /// Small replies leave in one write. A large value takes three, with what comes before and after it.
 pub(crate) const WRITES_PER_VISIT: usize = 3;
 

@@ -72,8 +72,6 @@ pub struct Shard {
     posted_bytes: usize,
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
-    /// The reads of clients that would have sent as much had they been answered later, so that waiting slows none of them.
-    pub unprompted_reads: u32,
     counts: Counts,
     pub now_us: u32,
     pub latencies: Latencies,
@@ -98,7 +96,6 @@ impl Shard {
             urgent: VecDeque::new(),
             posted_bytes: 0,
             visits: 0,
-            unprompted_reads: 0,
             counts,
             now_us,
             latencies,
@@ -519,7 +516,6 @@ impl Shard {
         let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
             return 0;
         };
-        self.unprompted_reads += u32::from(connection.sends_unprompted(self.service.now_ms));
         let outcome = connection.session.admission(admission);
         let bytes = connection.read(&mut self.service, admission, max_bytes);
         if connection.session.is_authenticated() {

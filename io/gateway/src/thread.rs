@@ -71,7 +71,7 @@ impl Thread {
     /// Returns whether to go on.
     fn turn(&mut self, inbox: &Receiver<Input>) -> bool {
         let max_wait = match self.shard.has_work(self.dispatcher.router.is_saturated()) {
-            true => Duration::ZERO,
+            true => self.network.rest_of_round().unwrap_or_default(),
             false if self.shard.awaits_log() => ASK_LOG_EVERY,
             false => Duration::MAX,
         };
@@ -100,14 +100,15 @@ impl Thread {
         self.shard.take_input(now.steady_ms, is_saturated, &mut |tag, command| {
             self.dispatcher.submit(now, tag, command)
         });
-        self.network.count_reads(std::mem::take(&mut self.shard.unprompted_reads));
         self.finish_turn(now).is_ok()
     }
 
     /// Sends the commands, and writes the replies. Writing to many clients takes several times as long as a node needs to
     /// answer, so the nodes are served in between. `journal/decisions/nodes-between-clients.md` has what that gains.
+    /// In rounds the nodes' answers wait for the next, like all else.
     fn finish_turn(&mut self, mut now: Now) -> Result<(), DiskError> {
-        let (is_long, until_ms) = (self.shard.unwritten() > WRITES_IN_A_ROW, now.steady_ms + DIVIDED_TURN_MS);
+        let is_long = self.shard.unwritten() > WRITES_IN_A_ROW && self.network.rest_of_round().is_none();
+        let until_ms = now.steady_ms + DIVIDED_TURN_MS;
         loop {
             let is_divided = is_long && countersign_net::now().steady_ms < until_ms;
             if is_divided {

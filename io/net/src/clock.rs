@@ -17,6 +17,12 @@ pub(crate) fn steady_ms() -> Millis {
     since_boot().saturating_sub(*STARTED).as_millis() as Millis
 }
 
+/// How long the calling thread has been ready to run and waited for a core, if the system tells.
+pub(crate) fn waited_for_core() -> Option<Duration> {
+    let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
 /// Unlike an `Instant`, it goes on while the machine is suspended, so no lease outlasts that.
 fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()

@@ -12,6 +12,7 @@
 //! | `congestion` | When a link must send fewer packets |
 //! | `strangers` | Which connection without a proven key makes room for a new one. The console uses it too |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
+//! | `rounds` | How far apart a busy loop's turns begin |
 //! | `network` | The loop |
 //!
 //! Their bounds stand together in `limits`.
@@ -28,6 +29,7 @@ mod links;
 mod network;
 mod observer;
 mod resolver;
+mod rounds;
 mod strangers;
 mod stream;
 mod tls;

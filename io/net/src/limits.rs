@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use countersign_types::rate::{Backoff, Gathering, Rate};
+use countersign_types::rate::{Backoff, Rate};
 use countersign_types::{Millis, Role};
 
 // One turn of the loop.
@@ -27,19 +27,30 @@ pub const PEER_BURSTS_PER_TURN: Millis = (KEY_READ_BYTES_PER_TURN / BURST_BYTES)
 pub const BURSTS_PER_TURN: usize = 8;
 /// A turn with this much work is logged, since every request waited for it.
 pub const LONG_TURN: Duration = Duration::from_millis(50);
-/// A loop's sources are the sockets that a turn reads. One write brings its leader a sync and two acknowledgments. A
-/// socket's gap is several times what reading and answering it costs. A write waits for about six turns.
-pub const TURNS: Gathering = Gathering {
-    free_sources: 3,
-    gap_per_source: Duration::from_micros(64),
-    most_gap: Duration::from_millis(1),
-};
-/// A sleep overruns by this much, so a shorter one is skipped.
-pub const LEAST_PAUSE: Duration = Duration::from_micros(50);
 /// How often deadlines are looked at.
 pub const SWEEP_EVERY_MS: Millis = 100;
 /// The least time between two warnings, so that a stranger cannot fill the log.
 pub const WARNINGS: Rate = Rate { per_s: 1, burst: 1 };
+
+// Rounds.
+
+/// One request can make this many links ready at once, so a lone client never starts rounds.
+pub const FREE_LINKS: u32 = 3;
+/// With this many more, a round is as long as it may be.
+pub const FULL_LINKS: u32 = 5;
+/// What that length may come to. At the first, a link that is ready adds a few times what reading and answering it costs.
+/// The second suited 450 nodes on a full network.
+pub const FULL_ROUND: RangeInclusive<Duration> = Duration::from_micros(300)..=Duration::from_millis(4);
+/// The part by which one late probe lengthens it. There is one for each sweep, so it crosses its range in a few seconds.
+pub const PROBE_STEP: f32 = 0.08;
+/// A loop that waits for a core for more of its time loses more by that than it would by a longer round.
+pub const CROWDED_SHARE: f32 = 0.25;
+/// The most by which one tick's wait changes the length, as a part of it.
+pub const CROWDING_STEP: f32 = 0.125;
+/// A shorter one would save less than its sleep costs.
+pub const LEAST_ROUND: Duration = Duration::from_micros(150);
+/// A sleep overruns by this much, so it is asked to end that much sooner.
+pub const SLEEP_OVERRUN: Duration = Duration::from_micros(50);
 
 // The gap between two writes to one link.
 

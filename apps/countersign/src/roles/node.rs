@@ -107,10 +107,8 @@ fn run_until_stopped(
     let mut network = args.listener.network(&start, stop)?;
     network.limit_memory(memory_bytes / memory::LINK_SHARE);
     let mut own_charter = super::OwnCharter::keep(&process.folder, &start)?;
-    let (me, waker) = (start.identity.id, network.waker());
-    // If a wake-up is ever lost, the next tick does its work.
-    let mut gate =
-        Gate::new(open(args, memory_bytes, start, &disk, Arc::new(move || drop(waker.wake())), stop)?);
+    let me = start.identity.id;
+    let mut gate = Gate::new(open(args, memory_bytes, start, &disk, Arc::new(network.log_waker()), stop)?);
     tracing::info!("opened its disk");
     while stop.requested().is_none() && !retirement::may_erase(&gate.node, &network) {
         turn(&mut network, &mut gate)?;
@@ -159,7 +157,8 @@ fn turn(network: &mut Network, gate: &mut Gate) -> Result<(), DiskError> {
     gate.heed(network);
     super::memory::tidy();
     let wait = if gate.node.has_backlog() { Duration::ZERO } else { Duration::MAX };
-    network.turn(gate, wait, &mut |_, _| {})
+    network.receive(gate, wait, &mut |_, _| {});
+    network.flush_with_log(gate, |gate| gate.node.log_progress())
 }
 
 fn open(

@@ -128,6 +128,11 @@ impl SharedWal {
         Ok(())
     }
 
+    /// While some is not known to be durable, whether [`Self::poll`] has news.
+    pub fn progress(&mut self) -> Option<bool> {
+        (self.end() > self.synced).then(|| self.wal.synced().ok() != Some(self.synced))
+    }
+
     pub fn is_durable(&mut self) -> Result<bool, DiskError> {
         Ok(self.wal.synced()? >= self.end())
     }

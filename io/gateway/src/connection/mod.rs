@@ -11,9 +11,7 @@ use countersign_resp::{Admission, HUNG_CLIENT_MS, Replied, Service, Session};
 use countersign_types::Millis;
 
 use crate::gauges::Counts;
-use crate::limits::{
-    HANDSHAKE_BYTES, MOST_BYTES_OF_ONE_ANONYMOUS, PROMPT_MS, STALLED_INPUT_MS, WRITES_PER_VISIT,
-};
+use crate::limits::{HANDSHAKE_BYTES, MOST_BYTES_OF_ONE_ANONYMOUS, STALLED_INPUT_MS, WRITES_PER_VISIT};
 use stopping::LastByte;
 use waits::Waits;
 
@@ -106,11 +104,6 @@ impl Connection {
 
     pub fn can_write(&self) -> bool {
         self.stream.is_writable() && !self.output().is_empty() && !self.holds_replies
-    }
-
-    /// Whether input that comes now was not set off by the last reply: another is owed, or it lay idle in a pool.
-    pub fn sends_unprompted(&self, now_ms: Millis) -> bool {
-        !self.session.is_idle() || now_ms >= self.written_ms + PROMPT_MS
     }
 
     /// Whether closing it would make no stock client repeat a write. Either its client has long since timed out or hangs,

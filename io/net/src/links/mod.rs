@@ -8,6 +8,7 @@ mod accounts;
 mod opening;
 mod rivals;
 mod spacing;
+mod timing;
 mod traffic;
 mod upgrade;
 
@@ -28,6 +29,7 @@ use slab::Slab;
 use self::accounts::{Account, Stopwatch};
 pub(crate) use self::spacing::Spaced;
 use self::spacing::Spacing;
+use self::timing::Timing;
 use crate::greeting::{self, Stamp};
 use crate::limits::*;
 use crate::link::{Link, Stage};
@@ -104,6 +106,7 @@ pub(crate) struct Links {
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
     pub spacing: Spacing,
+    pub timing: Timing,
     /// Links with something to read, whose keys have spent their shares.
     deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
@@ -159,6 +162,7 @@ impl Links {
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             spacing: Spacing::default(),
+            timing: Timing::default(),
             deferred: Vec::new(),
             lost: Vec::new(),
             plain: Vec::new(),
