@@ -103,6 +103,13 @@ fn move_copies(rig: &Rig, node: &str) {
     }
 }
 
+fn crash(rig: &mut Rig, which: &str) {
+    rig.cluster.lose_power(&names(which));
+    rig.write_everywhere();
+    rig.restart(&names(which));
+    rig.wait_until_healthy();
+}
+
 /// Starts a stopped process with the old program, and then with the new one.
 #[track_caller]
 fn assert_old_program_stops(rig: &mut Rig, name: &str, [old, new]: [&Path; 2], saying: &str) {
@@ -184,6 +191,9 @@ fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() 
     let refusal = rig.cluster.ask::<Value>(&["draft", "upgrade"]).unwrap_err();
     assert!(refusal.contains("n3") && refusal.contains("router2") && !refusal.contains("n2"), "{refusal}");
 
+    let epoch = run(&rig.cluster, new, "draft epoch --dir cluster");
+    assert!(epoch.contains("new epoch") && !epoch.contains("~ rules"), "it would stop old programs: {epoch}");
+
     // The canaries go back, two of them after a crash.
     rig.cluster.use_program(old);
     for name in ["n2", "a1"] {
@@ -204,12 +214,8 @@ fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() 
     // In mid-roll processes of both programs crash, and a node is lost for long enough to be repaired around.
     rig.cluster.use_program(new);
     roll_unnoticed(&mut rig, new, "n1 n2 n3 a1 a2 c1 router1");
-    for victims in ["n2 a3", "n4 a1 c1"].map(names) {
-        rig.cluster.lose_power(&victims);
-        rig.write_everywhere();
-        rig.restart(&victims);
-        rig.wait_until_healthy();
-    }
+    crash(&mut rig, "n2 a3");
+    crash(&mut rig, "n4 a1 c1");
     rig.cluster.kill(&["n6"]);
     rig.cluster.wait_for_status("n6 is repaired around", |status| {
         status.node("n6").state == "dead" && status.node("n6").copies == 0 && status.under_replicated == 0
@@ -263,6 +269,7 @@ fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() 
     let refusal = command(&rig.cluster, old, "status --dir cluster").output().unwrap().stderr;
     assert!(String::from_utf8_lossy(&refusal).contains("install a newer release"));
     rig.wait_until_healthy();
+    crash(&mut rig, "n3 a2");
     move_copies(&rig, "n2");
     run(&rig.cluster, new, "backup create --dir cluster --base fourth --to fifth");
 
