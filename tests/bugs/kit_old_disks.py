@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
@@ -12,12 +11,21 @@ from kit_tables import readable
 KEY = "key:f0000000"
 
 
+def lose_depots(c: Cluster, approvers: list[str]) -> None:
+    """Kills the approvers, and takes their deposits and all that shows how far nodes' disks have got."""
+    c.stop(approvers)
+    for name in approvers:
+        shutil.rmtree(Path(c.processes[name]["data_dir"]) / "wal")
+        (Path(c.processes[name]["data_dir"]) / "files/marks.file").unlink(missing_ok=True)
+
+
 def vouch_for_old_disk(c: Cluster, r: Conn, approvers: list[str]) -> None:
-    """Puts n1 back from a backup after a write to `balance` that these approvers missed. Ends with the verdict."""
+    """Puts n1 back from a backup after a write to `balance` that these approvers forget. Ends with the verdict."""
     data, backup = c.processes["n1"]["data_dir"], c.scratch / "backup"
     whole = lambda: c.ask("status")["under_replicated"] == 0
-    c.stop(approvers, signal.SIGTERM)
     c.stop(["n1"], signal.SIGTERM)
+    witnessed = [Path(c.processes[name]["data_dir"]) / "files/witnessed.file" for name in approvers]
+    earlier_starts = {path: path.read_bytes() for path in witnessed}
     shutil.copytree(data, backup, ignore=shutil.ignore_patterns("reserve*"))
     c.start("n1")
     time.sleep(3)
@@ -25,6 +33,9 @@ def vouch_for_old_disk(c: Cluster, r: Conn, approvers: list[str]) -> None:
     until(lambda: r("SET", "balance", "new") == b"OK", 20, "a write on n1 and n3")
     time.sleep(2)
     c.stop(["n1", "n3"])  # n1's machine is lost and is restored from its backup. n3 stays dark.
+    lose_depots(c, approvers)
+    for path, contents in earlier_starts.items():
+        path.write_bytes(contents)
     shutil.rmtree(data)
     shutil.rmtree(c.dir / "run" / "n1", ignore_errors=True)
     shutil.copytree(backup, data)
@@ -66,20 +77,16 @@ def drop_a_write(c: Cluster) -> str:
     until(lambda: r("SET", KEY, "old") == b"OK", 10, "a write")
     time.sleep(1.5)
     wal, backup = Path(c.processes[a]["data_dir"]) / "wal", c.scratch / "wal-before"
-    # A heartbeat after the backup would show the approvers that the disk is old, and no vouch covers such a disk.
-    ports = ",".join(c.processes[name]["address"].rsplit(":", 1)[1] for name in c.named(role="approver"))
-    rule = f"tcp dport {{ {ports} }} reject with tcp reset"
-    table = f"table inet cuts {{ chain out {{ type filter hook output priority 0\n{rule}\n}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
     shutil.copytree(wal, backup)
     assert r("SET", KEY, "new") == b"OK"
     c.stop([a, dark])
-    c.cut()
+    # They would find the disk old, and no vouch covers such a disk.
+    lose_depots(c, approvers := c.named(role="approver"))
     shutil.rmtree(wal)
     shutil.copytree(backup, wal)
     shutil.rmtree(c.dir / "run" / a)
-    c.start(lagging)
-    c.start(a)
+    for name in [*approvers, lagging, a]:
+        c.start(name)
     until(
         lambda: any(node["stats"] and node["stats"]["unproved"] for node in status()["nodes"]), 15, "WAITING"
     )

@@ -1,9 +1,9 @@
 """A range serves again once its machines are back, and an emptied disk is refilled.
 
 Trigger: B is down under a hold while C's copy moves to D. C is paused for a moment and so misses its own
-removal, and the approvers are down before the receipt. B falls further behind than stored entries reach, and
+removal, and a cut between the approvers stops the log before the receipt. B falls further behind than stored entries reach, and
 the other follower's disk is emptied. Then everything is back. Only the leader then has the data.
-Expected: `status` says what to sign, and the range then serves, as with CONTROL=1, where the approvers stay up.
+Expected: `status` says what to sign, and the range then serves, as with CONTROL=1, where the log goes on.
 The bug: the two both awaited C's manifest. C still heard its leader, got no entries, and never offered one.
 """
 
@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 from kit import Cluster, Err, isolate, now, until, verdict
+from kit_stopped_log import prepare, stop_the_log
 
 isolate()
 with Cluster(
@@ -25,7 +26,8 @@ with Cluster(
     memory="128MiB",
     balance_moves_per_minute=0,
 ) as c:
-    r, approvers = c.conn(), [] if os.environ.get("CONTROL") else c.named(role="approver")
+    prepare(c)
+    r = c.conn()
     assert r("SET", "balance", "saved") == b"OK"
     time.sleep(3)
     place = c.ask("locate", "balance")
@@ -43,7 +45,8 @@ with Cluster(
         node["name"] for node in c.ask("status")["nodes"] if node["leaders"] and node["name"] in (a, d)
     ]
     emptied = d if leader == a else a
-    c.stop(approvers)
+    if not os.environ.get("CONTROL"):
+        stop_the_log(c)
     c.send([leaving], signal.SIGSTOP)
     until(lambda: has_logged(d, 3), 20, "the removal")
     for _ in range(80):
@@ -51,7 +54,8 @@ with Cluster(
     c.stop([emptied])
     shutil.rmtree(c.processes[emptied]["data_dir"])
     c.send([leaving], signal.SIGCONT)
-    for name in [*approvers, b, emptied]:
+    c.cut()
+    for name in [b, emptied]:
         c.start(name)
 
     start, reply = now(), Err()

@@ -1,11 +1,11 @@
 """While the log is stopped, a voter that takes an image past a split has no copy of the upper half, and a
 clean restart stops that half.
 
-Promise: a restart needs no approver while the range's other voters are up.
-Trigger: n1 is away under a hold, and misses more than its fellows keep. The range splits, and two approvers
-stop before the split's receipt is logged. n1 returns, and takes an image of the lower half. With all three
+Promise: a restart needs no block of the log while the range's other voters are up.
+Trigger: n1 is away under a hold, and misses more than its fellows keep. The range splits, and the log
+stops before the split's receipt is logged. n1 returns, and takes an image of the lower half. With all three
 nodes up, n2 is stopped cleanly and started.
-Expected: both halves serve. Got: TRYAGAIN for the upper half until the approvers return.
+Expected: both halves serve. Got: TRYAGAIN for the upper half until the log goes on.
 CONTROL=1 writes little, so that n1 runs the split itself.
 """
 
@@ -15,10 +15,12 @@ import time
 from pathlib import Path
 
 from kit import Cluster, isolate, now, until, verdict
+from kit_stopped_log import prepare, stop_the_log
 
 isolate()
 CONTROL = os.environ.get("CONTROL") == "1"
 with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", range_bytes="4MiB", memory="128MiB") as c:
+    prepare(c)
     r = c.conn()
     until(lambda: r.pipe([("SET", "a", 1), ("SET", "z", 1)]) == [b"OK"] * 2, 20, "writes")
     time.sleep(3)
@@ -29,7 +31,7 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", range_bytes="4MiB", m
     # n3 is held for a moment, so that the order is logged before the range can carry it out.
     c.send(["n3"], signal.SIGSTOP)
     c.enact("split", "m")
-    c.send(["a3", "a4"], signal.SIGSTOP)
+    stop_the_log(c)
     c.send(["n3"], signal.SIGCONT)
     log = lambda name: Path(c.processes[name]["log"]).read_text()
     until(
@@ -45,6 +47,6 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="60s", range_bytes="4MiB", m
     while (got := r.pipe([("GET", "a"), ("GET", "z")])) != [b"2"] * 2 and now() - start < 30:
         time.sleep(0.1)
     words = f"{now() - start:.1f} s after the restart, with all three nodes up, the halves give {got}"
-    c.send(["a3", "a4"], signal.SIGCONT)
-    print(f"served {until(lambda: r('GET', 'z') == b'2', 60, 'service'):.1f} s after the approvers returned")
+    c.cut()
+    print(f"served {until(lambda: r('GET', 'z') == b'2', 60, 'service'):.1f} s after the log went on")
     verdict(got == [b"2"] * 2, words)

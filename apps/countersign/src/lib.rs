@@ -169,7 +169,7 @@ impl Cli {
             Command::Host(args) => launch::host::run(args),
             Command::Adopt(args) => roles::ownership::run_adopt(args),
             Command::Node(args) => args.listener.process.logged(|_| roles::node::run(&args)),
-            Command::Approver(args) => args.process.logged(|_| roles::run_approver(&args)),
+            Command::Approver(args) => args.process.logged(|_| roles::approver::run(&args)),
             Command::Coordinator(args) => args.logged(|_| roles::run_coordinator(&args)),
             Command::Router(args) => args.process.logged(|log| roles::router::run(&args, log)),
             Command::Feeder(args) => args.process.logged(|log| roles::feeder::run(&args, log)),

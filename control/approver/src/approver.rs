@@ -9,24 +9,24 @@ use countersign_types::report::{Alert, Kind, Report};
 use countersign_types::status::{RangeAtRisk, Status};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Hints, Question};
-use countersign_types::wire::health::{HealthMessage, MESSAGE_DEPOSITS};
-use countersign_types::wire::history::Parcel;
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::{
-    Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
+    Charter, Height, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, codec,
 };
 
 use crate::alerts::Alerts;
 use crate::batches::Batches;
 use crate::budget::Budget;
-use crate::claims::Register;
+use crate::claims::LONG_FILE;
 use crate::clock::LogClock;
 use crate::decisions::{Decisions, Submission};
-use crate::depot::Depot;
+use crate::depot_log::{PARCELS_FILE, START_FILE};
 use crate::draw::Draw;
 use crate::hearing::{self, Hearing};
 use crate::limits::{HEARD_MS, PAUSE_MS, REVIEW_MS};
 use crate::neglect::Neglect;
 use crate::pool::Pool;
+use crate::post::{Errand, News, Terms};
 use crate::quota::Quota;
 use crate::rolls::Rolls;
 use crate::routers::RouterReports;
@@ -50,8 +50,6 @@ pub struct Approver {
     decisions: Decisions,
     watch: Watch,
     starts: Starts,
-    claims: Register,
-    depot: Depot,
     testifier: Testifier,
     hearing: Hearing,
     neglect: Neglect,
@@ -66,6 +64,10 @@ pub struct Approver {
     current_ms: Option<Millis>,
     ticked_ms: Millis,
     review_at_ms: Millis,
+    news: Vec<News>,
+    /// The height at which the desk was last told of the nodes' copies, and the charters that it knows.
+    told: (Height, [Arc<Charter>; 2]),
+    fault: Option<DiskError>,
 }
 
 impl Approver {
@@ -97,8 +99,9 @@ impl Approver {
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
             starts,
-            claims: Register::open(seed, chain.head().height == 0, chain.files(), now.steady_ms),
-            depot: Depot::open(seed, chain.files()),
+            news: Vec::new(),
+            told: (0, [chain.charter().clone(), chain.map().charter().clone()]),
+            fault: None,
             alerts,
             chain,
         })
@@ -108,6 +111,10 @@ impl Approver {
         &self.chain
     }
 
+    pub(crate) fn chain_mut(&mut self) -> &mut ChainClient {
+        &mut self.chain
+    }
+
     pub fn alerts(&self, now: Now) -> Vec<Alert> {
         self.alerts.list(now, now.unix_ms, self.chain.charter())
     }
@@ -115,8 +122,6 @@ impl Approver {
     /// Call it before a clean stop.
     pub fn save(&mut self) -> Result<(), DiskError> {
         self.chain.save();
-        let (name, parcels) = self.depot.file();
-        self.chain.files().replace(name, &parcels)?;
         self.alerts.save(self.chain.files())
     }
 
@@ -163,42 +168,11 @@ impl Approver {
                 }
                 chain.handle_message(now, from, message, out);
             }
-            (Role::Node, Message::Health(HealthMessage::Claims(mut claims))) => {
-                claims.peers.retain(|&peer, _| chain.charter().member(peer).is_some());
-                claims.lasts_ms = self.claims.allow(claims.lasts_ms, chain.files(), now.steady_ms);
-                out.send_any(from, self.claims.note(from.id, claims, &self.depot, now.steady_ms));
-            }
-            (Role::Node, Message::Health(HealthMessage::AskRivals)) => {
-                out.send(from, self.claims.tell(from.id, &self.depot, now.steady_ms))
-            }
-            (Role::Node, Message::Health(HealthMessage::Deposit(parcels, mark))) => {
-                mark.into_iter().for_each(|mark| self.watch.note_mark(from.id, *mark));
-                let mut taken = Vec::new();
-                for parcel in parcels.into_iter().take(MESSAGE_DEPOSITS).filter(|it| it.signer == from.id) {
-                    let Parcel { peer, id, .. } = parcel.value;
-                    let is_open = chain.charter().member(peer).is_some()
-                        && !self.claims.has_granted(peer, from.id, now.steady_ms);
-                    taken.extend((is_open && self.depot.take(parcel, chain.map())).then_some(id));
-                }
-                out.send(from, HealthMessage::Deposited(taken));
-            }
-            (Role::Node, Message::Health(HealthMessage::AskUncollected)) => {
-                let peers =
-                    chain.charter().with_role(Role::Node).filter(|&peer| self.depot.holds(from.id, peer));
-                out.send(from, HealthMessage::Uncollected(peers.collect()))
-            }
-            (Role::Node, Message::Health(HealthMessage::Collected(numbers))) => {
-                self.depot.hand_over(from.id, &numbers);
-                self.claims.untold.insert(from.id);
-                out.send_any(from, self.depot.offer(from.id));
-            }
             (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
                 let (nonce, head) = (heartbeat.nonce, chain.head());
                 chain.note_head(now, from, heartbeat.head, out);
                 let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.ledger().lineage());
                 let suspects = self.watch.suspects().to_vec();
-                // Before the record of its start, which lets its copies recover.
-                out.send_any(from, self.depot.offer(from.id));
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
                 let held = Some(self.starts.of(from.id))
                     .filter(|held| held.latest != nonce || self.starts.is_cleared(from.id));
@@ -432,17 +406,60 @@ impl Approver {
                 .for_each(|(reporter, entry)| self.pool.add(now.steady_ms, reporter, entry));
         }
         self.watch.save_if_due(now, chain.files());
-        self.claims.review_mark(chain.files(), now.steady_ms);
-        if let Some((name, parcels)) = self.depot.review(now.steady_ms, chain.map()) {
-            chain.files().replace_later(name, parcels);
+        if std::mem::replace(&mut self.told.0, chain.head().height) != chain.head().height {
+            self.news.push(News::Terms(Terms::of(chain)));
         }
         self.alerts.ask_if_due(now, chain, out);
         self.alerts.save_if_due(now, chain.files());
     }
 }
 
-impl Machine for Approver {
-    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+/// What a runtime calls, as it would a [`Machine`](countersign_types::Machine). All input comes through the desk.
+impl Approver {
+    pub fn run_errand(&mut self, now: Now, errand: Errand, out: &mut Outbox) {
+        match errand {
+            Errand::Message(from, message) => self.receive(now, from, message, out),
+            Errand::Link(peer, event) => self.chain.handle_link_event(now, peer, event),
+            Errand::LinkDown(peer) => {
+                self.watch.note_link_down(peer);
+                self.chain.handle_link_down(now, peer, out);
+            }
+            Errand::Refused(from, denial) => self.chain.refuse(now, from, denial),
+            Errand::Mark(node, mark) => self.watch.note_mark(node, *mark),
+            Errand::MarkLongGrants(true) => self.record(LONG_FILE, &[1], News::LongGrantsMarked),
+            Errand::MarkLongGrants(false) => self.chain.files().replace_later(LONG_FILE, Vec::new()),
+            Errand::Trim(start, marks) => match self.watch.save_marks(marks, self.chain.files()) {
+                Ok(()) => self.record(START_FILE, &codec::encode(&start), News::Trimmed(start)),
+                Err(error) => self.fault = Some(error),
+            },
+            Errand::SaveParcels(parcels) => self.chain.files().replace_later(PARCELS_FILE, parcels),
+            Errand::FindVoid(copies) => {
+                let is_removed = |&(_, range, copy): &_| self.chain.map().has_removed(range, copy);
+                let void = copies.chunk_by(|a, b| a.0 == b.0).filter(|parcel| parcel.iter().all(is_removed));
+                self.news.push(News::Void(void.map(|parcel| parcel[0].0).collect()));
+            }
+        }
+    }
+
+    /// The desk hears once that is durable.
+    fn record(&mut self, name: &str, contents: &[u8], news: News) {
+        match self.chain.files().replace(name, contents) {
+            Ok(()) => self.news.push(news),
+            Err(error) => self.fault = Some(error),
+        }
+    }
+
+    /// The desk must have these before any message that was made with them leaves.
+    pub fn take_news(&mut self) -> Vec<News> {
+        let charters = [self.chain.charter(), self.chain.map().charter()];
+        if !charters.iter().zip(&self.told.1).all(|(charter, told)| Arc::ptr_eq(charter, told)) {
+            self.told.1 = charters.map(Arc::clone);
+            self.news.push(News::Terms(Terms::of(&self.chain)));
+        }
+        std::mem::take(&mut self.news)
+    }
+
+    fn receive(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
         // A member that has just been retired has no one to be reported as.
         let Some(role) = self.chain.charter().role(from.id) else { return };
         self.watch.note_message(now, from);
@@ -453,24 +470,10 @@ impl Machine for Approver {
         self.follow_head(now, out);
     }
 
-    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
-        self.chain.handle_link_event(now, peer, event);
-    }
-
-    fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
-        self.watch.note_link_down(peer);
-        self.chain.handle_link_down(now, peer, out);
-    }
-
-    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Now, out: &mut Outbox) {
         let gap_ms = now.steady_ms - std::mem::replace(&mut self.ticked_ms, now.steady_ms);
         if gap_ms >= PAUSE_MS {
             self.watch.note_pause(now, gap_ms);
-            self.claims.note_pause(now.steady_ms, gap_ms);
-        }
-        for (node, rivals) in self.claims.poll(&self.depot, now.steady_ms, |node| self.watch.hears(now, node))
-        {
-            out.send(node, rivals);
         }
         let is_log_moving = self.chain.is_fresh(now) && !self.clock.has_stopped(now);
         self.neglect.tick(gap_ms, is_log_moving, self.chain.map());
@@ -491,7 +494,8 @@ impl Machine for Approver {
         }
     }
 
-    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+    pub fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        self.fault.take().map_or(Ok(()), Err)?;
         self.chain.check_disk()?;
         self.starts.save(self.chain.files())?;
         while let (voting, mut context) = self.voting(now)
@@ -501,9 +505,5 @@ impl Machine for Approver {
             self.follow_head(now, out);
         }
         self.alerts.flush(now, self.chain.files(), out)
-    }
-
-    fn charter(&self) -> &Arc<Charter> {
-        self.chain.charter()
     }
 }

@@ -11,11 +11,12 @@ use countersign_types::wire::health::{Claims, GRANT_MS, HealthMessage, MOST_GRAN
 use countersign_types::{Millis, ProcessId};
 
 use crate::depot::Depot;
+use crate::post::Errand;
 
 /// A late message of an earlier start must not take the place of the present one's.
 const STARTS_PER_NODE: usize = 2;
 /// It is not empty while a slow node may hold a long grant, and for this long after the last.
-const LONG_FILE: &str = "long-grants";
+pub const LONG_FILE: &str = "long-grants";
 const LONG_MARK_MS: Millis = 10_000;
 
 #[derive(Default)]
@@ -31,8 +32,9 @@ pub struct Register {
     held: BTreeMap<(ProcessId, StartId), Held>,
     /// Until then a grant of its last start may hold.
     grants_from_ms: Millis,
-    /// Until then [`LONG_FILE`] has its mark.
+    /// Until then [`LONG_FILE`] is to have its mark.
     long_until_ms: Option<Millis>,
+    is_marked: bool,
     /// The nodes whose answers may have changed since they were told.
     pub untold: BTreeSet<ProcessId>,
 }
@@ -44,21 +46,32 @@ impl Register {
         let grants_from_ms =
             if is_new { 0 } else { now_ms + if is_marked { MOST_GRANT_MS } else { GRANT_MS } };
         let long_until_ms = is_marked.then_some(now_ms + MOST_GRANT_MS);
-        Self { life, held: BTreeMap::new(), grants_from_ms, long_until_ms, untold: BTreeSet::new() }
+        Self {
+            life,
+            held: BTreeMap::new(),
+            grants_from_ms,
+            long_until_ms,
+            is_marked,
+            untold: BTreeSet::new(),
+        }
     }
 
     /// How long it may keep claims that ask for this. It allows more than is usual only once its next start would wait that out.
-    pub fn allow(&mut self, asked_ms: Millis, files: &mut dyn Files, now_ms: Millis) -> Millis {
-        if asked_ms <= GRANT_MS || (self.long_until_ms.is_none() && files.replace(LONG_FILE, &[1]).is_err()) {
-            return GRANT_MS;
+    pub fn allow(&mut self, asked_ms: Millis, now_ms: Millis, errands: &mut Vec<Errand>) -> Millis {
+        if asked_ms > GRANT_MS && self.long_until_ms.replace(now_ms + LONG_MARK_MS).is_none() {
+            errands.push(Errand::MarkLongGrants(true));
         }
-        self.long_until_ms = Some(now_ms + LONG_MARK_MS);
-        asked_ms.min(MOST_GRANT_MS)
+        asked_ms.clamp(GRANT_MS, if self.is_marked { MOST_GRANT_MS } else { GRANT_MS })
     }
 
-    pub fn review_mark(&mut self, files: &mut dyn Files, now_ms: Millis) {
-        if self.long_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
-            _ = files.replace(LONG_FILE, &[]);
+    pub fn note_marked(&mut self) {
+        self.is_marked = true;
+    }
+
+    pub fn review_mark(&mut self, now_ms: Millis, errands: &mut Vec<Errand>) {
+        if self.long_until_ms.take_if(|until_ms| self.is_marked && now_ms >= *until_ms).is_some() {
+            self.is_marked = false;
+            errands.push(Errand::MarkLongGrants(false));
         }
     }
 

@@ -1,153 +1,168 @@
 //! Holds what a node has backed without a peer, until that peer has collected it.
 //!
-//! A node backs nothing alone before three approvers hold it, and no approver takes its parcel while it holds one the other
+//! A node backs nothing alone before a quorum of approvers hold it, and no approver takes its parcel while it holds one the other
 //! way. So whichever of two nodes comes second knows what the first has backed, even if that has since failed. No time ends that.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
-use countersign_rules::Map;
-use countersign_types::disk::Files;
 use countersign_types::wire::health::{HealthMessage, MESSAGE_DEPOSITS};
 use countersign_types::wire::history::{PARCEL_DEPOSITS, Parcel};
-use countersign_types::{Millis, ProcessId, RangeId, Signed, codec};
+use countersign_types::{ProcessId, RangeId, Signed};
+use foldhash::HashMap;
 
-const FILE: &str = "parcels";
-/// It saves them in the background, this often, and a millisecond later for each few deposits.
-const SAVE_MS: Millis = 1_000;
-const DEPOSITS_PER_MS: usize = 10;
 /// A node has room for this many ranges beyond those that the map gives it: new ones, and those that have moved away.
 const SPARE_RANGES: usize = 2_048;
 
-/// What one node has left for another.
-#[derive(Default)]
-struct Shelf {
-    /// By number, each with how many ranges' latest deposits it has.
-    parcels: BTreeMap<u64, (usize, Signed<Parcel>)>,
-    /// The parcel with a range's latest deposit, and its place in that.
-    latest: BTreeMap<RangeId, (u64, usize)>,
+/// A recipient and a depositor.
+pub type Pair = (ProcessId, ProcessId);
+pub const FIRST_PAIR: Pair = (ProcessId(0), ProcessId(0));
+
+struct Stored {
+    parcel: Signed<Parcel>,
+    /// How many ranges' latest deposits it has.
+    latest: usize,
+    /// Its place on its pair's shelf.
+    place: usize,
 }
 
+/// Nothing walks through the two hash tables, so their order decides nothing.
 #[derive(Default)]
 pub struct Depot {
-    /// By recipient and depositor.
-    shelves: BTreeMap<(ProcessId, ProcessId), Shelf>,
+    parcels: HashMap<u64, Stored>,
+    /// The number of the parcel with a range's latest deposit, and its place in that.
+    latest: HashMap<(Pair, RangeId), (u64, usize)>,
+    /// The numbers of each pair's parcels. No shelf is empty.
+    shelves: BTreeMap<Pair, Vec<u64>>,
     /// How many deposits each node's parcels have.
     counts: BTreeMap<ProcessId, usize>,
     number: u64,
-    is_changed: bool,
-    save_at_ms: Millis,
+}
+
+fn pair_of(parcel: &Signed<Parcel>) -> Pair {
+    (parcel.value.peer, parcel.signer)
 }
 
 impl Depot {
     /// The `seed` sets its numbers apart from those of its earlier starts.
-    pub fn open(seed: u64, files: &mut dyn Files) -> Self {
-        let mut depot = Self { number: seed >> 1, ..Self::default() };
-        let saved: Option<Vec<_>> = files.read(FILE).ok().flatten().and_then(|it| codec::decode(&it).ok());
-        saved.into_iter().flatten().for_each(|parcel| depot.shelve(parcel));
-        depot
+    pub fn new(seed: u64) -> Self {
+        Self { number: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1, ..Self::default() }
     }
 
     pub fn holds(&self, from: ProcessId, to: ProcessId) -> bool {
         self.shelves.contains_key(&(to, from))
     }
 
-    /// Returns whether it now holds all that the parcel says. Its recipient checks the signature.
-    pub fn take(&mut self, parcel: Signed<Parcel>, map: &Map) -> bool {
-        let (node, Parcel { peer, deposits, .. }) = (parcel.signer, &parcel.value);
-        let room = PARCEL_DEPOSITS * (2 * map.copies_on(node) as usize + SPARE_RANGES);
-        let is_taken = deposits.len() <= PARCEL_DEPOSITS
-            && self.counts.get(&node).is_none_or(|&count| count < room)
-            && !self.holds(*peer, node);
-        if is_taken {
-            self.shelve(parcel);
-        }
-        is_taken
+    pub fn deposits(&self) -> usize {
+        self.counts.values().sum()
     }
 
-    fn shelve(&mut self, parcel: Signed<Parcel>) {
-        let (key, deposits) = ((parcel.value.peer, parcel.signer), parcel.value.deposits.clone());
+    /// Whether it may take the parcel of a node that has so many copies. Its recipient checks the signature.
+    pub fn admits(&self, parcel: &Signed<Parcel>, copies: u32) -> bool {
+        let room = PARCEL_DEPOSITS * (2 * copies as usize + SPARE_RANGES);
+        parcel.value.deposits.len() <= PARCEL_DEPOSITS
+            && self.counts.get(&parcel.signer).is_none_or(|&count| count < room)
+            && !self.holds(parcel.value.peer, parcel.signer)
+    }
+
+    /// Returns the parcel and its number, unless the depot held all that it says already.
+    pub fn take(&mut self, parcel: Signed<Parcel>) -> Option<(u64, &Signed<Parcel>)> {
         self.number += 1;
-        *self.counts.entry(parcel.signer).or_default() += deposits.len();
-        let (Shelf { parcels, latest }, mut touched) =
-            (self.shelves.entry(key).or_default(), vec![self.number]);
-        parcels.insert(self.number, (0, parcel));
-        for (place, deposit) in deposits.iter().enumerate() {
-            let old = latest.get(&deposit.range).copied();
-            if old.is_none_or(|(number, at)| parcels[&number].1.value.deposits[at].rank() < deposit.rank()) {
-                latest.insert(deposit.range, (self.number, place));
-                parcels.entry(self.number).and_modify(|it| it.0 += 1);
-                old.iter().for_each(|(number, _)| _ = parcels.entry(*number).and_modify(|it| it.0 -= 1));
-                touched.extend(old.map(|(number, _)| number));
-                self.is_changed = true;
-            }
-        }
-        touched.retain(|number| parcels[number].0 == 0);
-        self.remove(key, &touched);
+        let number = self.number;
+        self.shelve(number, parcel);
+        self.parcels.get(&number).map(|it| (number, &it.parcel))
     }
 
-    fn remove(&mut self, key: (ProcessId, ProcessId), numbers: &[u64]) {
-        let Some(Shelf { parcels, latest }) = self.shelves.get_mut(&key) else { return };
-        for (number, (_, parcel)) in numbers.iter().filter_map(|number| parcels.remove_entry(number)) {
-            self.counts.entry(key.1).and_modify(|count| *count -= parcel.value.deposits.len());
-            for deposit in parcel.value.deposits {
-                if latest.get(&deposit.range).is_some_and(|it| it.0 == number) {
-                    latest.remove(&deposit.range);
-                    self.is_changed = true;
+    /// Each deposit costs two lookups, and each parcel that it outdates is dropped once.
+    pub fn shelve(&mut self, number: u64, parcel: Signed<Parcel>) {
+        if self.parcels.contains_key(&number) {
+            return;
+        }
+        let (pair, deposits, mut latest, mut outdated) =
+            (pair_of(&parcel), &parcel.value.deposits, 0, vec![]);
+        for (at, deposit) in deposits.iter().enumerate() {
+            let mut entry = match self.latest.entry((pair, deposit.range)) {
+                Entry::Occupied(entry) => entry,
+                Entry::Vacant(entry) => {
+                    entry.insert((number, at));
+                    latest += 1;
+                    continue;
+                }
+            };
+            let (old_number, old_at) = *entry.get();
+            // It is not there if this very parcel names the range twice.
+            let old = self.parcels.get_mut(&old_number);
+            if old.as_ref().map_or(deposits, |it| &it.parcel.value.deposits)[old_at].rank() < deposit.rank() {
+                entry.insert((number, at));
+                if let Some(old) = old {
+                    (latest, old.latest) = (latest + 1, old.latest - 1);
+                    outdated.extend((old.latest == 0).then_some(old_number));
                 }
             }
         }
-        if parcels.is_empty() {
-            self.shelves.remove(&key);
+        if latest > 0 {
+            *self.counts.entry(parcel.signer).or_default() += deposits.len();
+            let shelf = self.shelves.entry(pair).or_default();
+            self.parcels.insert(number, Stored { parcel, latest, place: shelf.len() });
+            shelf.push(number);
+        }
+        outdated.into_iter().for_each(|number| self.remove(number));
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        let Some(Stored { parcel, latest, place }) = self.parcels.remove(&number) else { return };
+        let (pair, deposits) = (pair_of(&parcel), &parcel.value.deposits);
+        self.counts.entry(parcel.signer).and_modify(|count| *count -= deposits.len());
+        for key in deposits.iter().map(|it| (pair, it.range)).take_while(|_| latest > 0) {
+            if self.latest.get(&key).is_some_and(|it| it.0 == number) {
+                self.latest.remove(&key);
+            }
+        }
+        let shelf = self.shelves.get_mut(&pair).expect("every parcel is on a shelf");
+        shelf.swap_remove(place);
+        if let Some(moved) = shelf.get(place) {
+            self.parcels.get_mut(moved).expect("a shelf names only parcels").place = place;
+        } else if shelf.is_empty() {
+            self.shelves.remove(&pair);
         }
     }
 
-    fn shelves_for(&self, node: ProcessId) -> impl Iterator<Item = (&(ProcessId, ProcessId), &Shelf)> {
-        self.shelves.range((node, ProcessId(0))..=(node, ProcessId(u16::MAX)))
+    pub fn is_for(&self, number: u64, node: ProcessId) -> bool {
+        self.parcels.get(&number).is_some_and(|it| it.parcel.value.peer == node)
     }
 
     /// A message's worth of what it holds for the node. Depositors take turns, so that a liar's parcels hold up no other's.
     pub fn offer(&self, node: ProcessId) -> Option<HealthMessage> {
-        let each =
-            self.shelves_for(node).flat_map(|(_, it)| it.parcels.iter().take(MESSAGE_DEPOSITS).enumerate());
+        let shelves = self.shelves.range((node, ProcessId(0))..=(node, ProcessId(u16::MAX)));
+        let each = shelves.flat_map(|(_, shelf)| shelf.iter().take(MESSAGE_DEPOSITS).enumerate());
         let (mut all, mut count) = (Vec::from_iter(each), 0);
         all.sort_by_key(|(turn, _)| *turn);
-        let fitting = all.into_iter().map_while(|(_, (&number, (_, parcel)))| {
+        let fitting = all.into_iter().map_while(|(_, &number)| {
+            let parcel = &self.parcels[&number].parcel;
             count += 1 + parcel.value.deposits.len();
             (count <= MESSAGE_DEPOSITS).then(|| (number, parcel.clone()))
         });
         Some(Vec::from_iter(fitting)).filter(|it| !it.is_empty()).map(HealthMessage::Parcels)
     }
 
-    pub fn hand_over(&mut self, node: ProcessId, numbers: &[u64]) {
-        let keys = Vec::from_iter(self.shelves_for(node).map(|(&key, _)| key));
-        keys.into_iter().for_each(|key| self.remove(key, &numbers[..numbers.len().min(MESSAGE_DEPOSITS)]));
-    }
-
-    /// Drops what no one needs: the word of a node that operators have given up, and that for copies which have been removed.
-    fn sweep(&mut self, map: &Map) {
-        let is_given_up = |node| map.charter().has_given_up(node);
-        for key @ (to, from) in Vec::from_iter(self.shelves.keys().copied()) {
-            let is_void = |parcel: &Parcel| {
-                is_given_up(to)
-                    || is_given_up(from)
-                    || parcel.deposits.iter().all(|it| map.has_removed(it.range, it.to))
-            };
-            let void = self.shelves[&key].parcels.iter().filter(|(_, (_, it))| is_void(&it.value));
-            self.remove(key, &Vec::from_iter(void.map(|(&number, _)| number)));
+    /// Visits whole shelves from this pair's on, until it has seen `most` deposits. Returns where to go on.
+    pub fn walk<'a>(
+        &'a self,
+        from: Pair,
+        most: usize,
+        mut visit: impl FnMut(u64, &'a Signed<Parcel>),
+    ) -> Option<Pair> {
+        let mut seen = 0;
+        for (&pair, shelf) in self.shelves.range(from..) {
+            if seen >= most {
+                return Some(pair);
+            }
+            for &number in shelf {
+                let parcel = &self.parcels[&number].parcel;
+                seen += parcel.value.deposits.len();
+                visit(number, parcel);
+            }
         }
-    }
-
-    /// What to save, if that is due.
-    pub fn review(&mut self, now_ms: Millis, map: &Map) -> Option<(&'static str, Vec<u8>)> {
-        (now_ms >= self.save_at_ms).then_some(())?;
-        self.save_at_ms =
-            now_ms + SAVE_MS + (self.counts.values().sum::<usize>() / DEPOSITS_PER_MS) as Millis;
-        self.sweep(map);
-        std::mem::take(&mut self.is_changed).then(|| self.file())
-    }
-
-    pub fn file(&self) -> (&'static str, Vec<u8>) {
-        let parcels = self.shelves.values().flat_map(|it| it.parcels.values()).map(|(_, parcel)| parcel);
-        (FILE, codec::encode(&Vec::from_iter(parcels)))
+        None
     }
 }

@@ -151,6 +151,23 @@ pub const REMEMBERED_TESTIMONIES: usize = 256;
 /// Testimony or a share that is not in the log by then is sent again.
 pub const RESEND_MS: Millis = 1_000;
 
+// The depot.
+
+/// A receipt that waits this long for its sync is preceded by word that the parcel is held.
+pub const SLOW_RECEIPT_MS: Millis = 4;
+/// Over a second's worth of a lost site's deposits.
+pub const MAX_UNSYNCED_PARCELS: usize = 1 << 20;
+pub const MAX_UNSYNCED_BYTES: u64 = 128 << 20;
+/// The log grows to this, and twice what the depot holds.
+pub const DEPOT_LOG_BYTES: u64 = 4 << 20;
+/// How many a tick may log again, or sweep: less than a millisecond's work.
+pub const WALKED_DEPOSITS: usize = 1_024;
+/// From the end of one sweep to the next.
+pub const SWEEP_MS: Millis = 1_000;
+// UNTIL-SIGNED: the file of parcels is saved this often, and a millisecond later for each few deposits.
+pub const PARCELS_SAVE_MS: Millis = 1_000;
+pub const SAVED_DEPOSITS_PER_MS: usize = 10;
+
 // Alerts and operators.
 
 /// Larger notices hold a batch, which the log has already.

@@ -33,15 +33,20 @@ pub struct Quota(BTreeMap<(ProcessId, Account), Bucket>);
 impl Quota {
     pub fn charge(&mut self, now_ms: Millis, from: ProcessId, message: &Message, map: &Map) -> Handled {
         let (account, cost_us) = match (message, work_us(message, map)) {
-            (Message::Health(HealthMessage::Deposit(parcels, _)), _) => {
-                let deposits: usize = parcels.iter().map(|it| 1 + it.value.deposits.len()).sum();
-                (Account::Deposits, DEPOSITING_US + deposits as u64 / DEPOSITS_PER_US)
-            }
             (_, None) => (Account::SignsOfLife, SIGN_OF_LIFE_US),
             (Message::Control(ControlMessage::Batch { .. }), Some(us)) => (Account::Batches, us),
             (_, Some(us)) => (Account::Work, us),
         };
         self.take(now_ms, from, account, cost_us)
+    }
+
+    /// The desk keeps accounts of its own.
+    pub fn charge_at_desk(&mut self, now_ms: Millis, from: ProcessId, message: &HealthMessage) -> Handled {
+        let HealthMessage::Deposit(parcels, _) = message else {
+            return self.take(now_ms, from, Account::SignsOfLife, SIGN_OF_LIFE_US);
+        };
+        let deposits: usize = parcels.iter().map(|it| 1 + it.value.deposits.len()).sum();
+        self.take(now_ms, from, Account::Deposits, DEPOSITING_US + deposits as u64 / DEPOSITS_PER_US)
     }
 
     /// Charges for judging entries at a head since which `distance` ranges have changed.

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 
 use countersign_chain::{Lineage, Saved};
 use countersign_rules::Map;
-use countersign_types::disk::Files;
+use countersign_types::disk::{DiskError, Files};
 use countersign_types::starts::StartId;
 use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_COPIES_LISTED, MAX_CUT_OFF, NodeStats};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
 use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, SITE_FAILS_WITHIN_MS, SUSPECT_MS};
+use crate::post::Marks;
 
 #[derive(Default)]
 pub struct NodeWatch {
@@ -66,7 +67,7 @@ pub struct Watch {
     has_reviewed: bool,
     /// When its last pause ended.
     resumed_ms: Millis,
-    marks: Saved<BTreeMap<ProcessId, Signed<DiskMark>>>,
+    marks: Saved<Marks>,
     /// When each running hold ends by the charter, and how much of it was left by the steady clock. A date may be wrong
     /// just after a start.
     holds: Saved<BTreeMap<ProcessId, (Millis, Millis)>>,
@@ -166,6 +167,15 @@ impl Watch {
         if self.marks.get(&from).is_none_or(|kept| kept.value < mark.value) {
             self.marks.change().insert(from, mark);
         }
+    }
+
+    /// Waits until these are durable.
+    pub fn save_marks(&mut self, marks: Marks, files: &mut dyn Files) -> Result<(), DiskError> {
+        if marks.is_empty() {
+            return Ok(());
+        }
+        marks.into_iter().for_each(|(node, mark)| self.note_mark(node, mark));
+        self.marks.save_now(files)
     }
 
     pub fn review(&mut self, now: Now, map: &Map) {

@@ -138,7 +138,10 @@ impl Machine for Node {
                 self.strays.handle_end(&mut self.executor, from.id, &dispute)
             }
             (Role::Approver, Message::Health(HealthMessage::Deposited(ids))) => {
-                env.local.depositor.note_receipts(from.id, &ids)
+                env.local.depositor.note_receipts(from.id, &ids, true)
+            }
+            (Role::Approver, Message::Health(HealthMessage::Held(ids))) => {
+                env.local.depositor.note_receipts(from.id, &ids, false)
             }
             (Role::Approver, Message::Health(HealthMessage::Parcels(parcels))) => {
                 keeping::collect(&mut self.executor, from.id, parcels)

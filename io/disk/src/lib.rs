@@ -2,7 +2,7 @@
 //! [`countersign_types::disk`] on a [file system](countersign_types::file_system).
 //!
 //! ```text
-//! DIR/wal/      a node's log                        open_node
+//! DIR/wal/      a node's log, or an approver's      open_node, open_log
 //! DIR/store/    a node's tables and their manifest  open_node
 //! DIR/files/    any role's small files              DirFiles::open
 //! DIR/damaged/  files that failed a checksum, kept for the operator
@@ -102,4 +102,9 @@ pub fn open_node(
     let reserve = Arc::new(reserve::Reserve::new(disk));
     let wal = DirWal::open(disk, reserve.clone(), wake.clone())?;
     Ok((wal, DirStore::open(disk, &options, reserve, wake)?))
+}
+
+/// Opens or creates a log that has no store beside it.
+pub fn open_log(disk: &Disk, wake: Wake) -> Result<DirWal, DiskError> {
+    DirWal::open(disk, Arc::new(reserve::Reserve::new(disk)), wake)
 }

@@ -17,6 +17,12 @@ pub fn empty(folder: &Path) {
     }
 }
 
+/// Takes from a stopped approver's folder the deposits, and all that shows how far nodes' disks have got.
+pub fn lose_depot(folder: &Path) {
+    fs::remove_dir_all(folder.join("wal")).expect("an approver has a log");
+    _ = fs::remove_file(folder.join("files/marks.file"));
+}
+
 /// Makes `to` hold exactly what `from` holds.
 pub fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).expect("the folder can be made");

@@ -5,7 +5,7 @@
 
 use std::error::Error;
 
-use countersign_approver::Approver;
+pub use countersign_approver::Office;
 use countersign_chain::{ChainClient, Start};
 use countersign_coordinator::Coordinator;
 use countersign_dispatcher::Dispatcher;
@@ -21,14 +21,14 @@ const BEAT_MS: Millis = 250;
 
 pub enum Program {
     Node(Box<Node>),
-    Approver(Box<Approver>),
+    Approver(Box<Office>),
     Coordinator(Box<Coordinator>),
     Router(Box<Dispatcher>),
     Feeder(Box<Feeder>),
 }
 
 impl Program {
-    /// An observer has none. Only a node uses the `options`, or more of the `disks` than their files.
+    /// An observer has none. Only a node uses the `options` or the store.
     pub fn open(
         start: Start,
         disks: Disks,
@@ -39,7 +39,7 @@ impl Program {
         let member = start.charter.member(id).ok_or("the charter does not list it")?;
         Ok(Some(match member.role {
             Role::Node => Self::Node(Node::open(start, disks, options, now)?.into()),
-            Role::Approver => Self::Approver(Approver::open(start, disks.files, now)?.into()),
+            Role::Approver => Self::Approver(Office::open(start, disks.files, disks.wal, now)?.into()),
             Role::Coordinator => Self::Coordinator(Coordinator::open(start, disks.files)?.into()),
             Role::Router => {
                 Self::Router(Dispatcher::new(Router::open(start, disks.files, now)?, seed).into())
@@ -55,7 +55,7 @@ impl Program {
     pub fn machine(&mut self) -> &mut dyn Machine {
         match self {
             Self::Node(node) => &mut **node,
-            Self::Approver(approver) => &mut **approver,
+            Self::Approver(office) => &mut **office,
             Self::Coordinator(coordinator) => &mut **coordinator,
             Self::Feeder(feeder) => &mut **feeder,
             Self::Router(router) => &mut **router,
@@ -65,7 +65,7 @@ impl Program {
     pub fn chain(&self) -> &ChainClient {
         match self {
             Self::Node(node) => node.chain(),
-            Self::Approver(approver) => approver.chain(),
+            Self::Approver(office) => office.approver.chain(),
             Self::Coordinator(coordinator) => coordinator.chain(),
             Self::Feeder(feeder) => feeder.router.chain(),
             Self::Router(dispatcher) => dispatcher.router.chain(),

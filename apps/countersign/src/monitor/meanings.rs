@@ -11,7 +11,7 @@ const CONSOLE_ONLY: (Safety, &str) = (Safe, "This concerns only the console.");
 pub const NO_ANSWER: Meaning = Meaning {
     severity: Unknown,
     code: "no-answer",
-    effect: "Clients may well be served: reads and writes need no approver.",
+    effect: "Clients may well be served: reads and writes need no approver while all nodes are up.",
     data: CANNOT_TELL,
     next: "Check the approvers, and this host's network, key and charter file.",
 };
@@ -31,7 +31,7 @@ pub const NOTHING_HEARD: Meaning = Meaning {
 pub const FEW_ANSWERS: Meaning = Meaning {
     severity: Unknown,
     code: "few-answers",
-    effect: "A false account could not be outvoted, and repairs may have stopped. Reads and writes need no approver.",
+    effect: "A false account could not be outvoted, and repairs and failover may have stopped.",
     data: (Safety::Unknown, "Too few approvers answer to be sure."),
     next: "Check the silent approvers, and the network between them and this host.",
 };
@@ -160,7 +160,7 @@ pub const LOG_FORKED: Meaning = Meaning {
 pub const NO_QUORUM: Meaning = Meaning {
     severity: Critical,
     code: "no-quorum",
-    effect: "No node can be declared dead, and no repair starts. Reads and writes go on.",
+    effect: "No node can be declared dead, and no repair starts. Reads and writes go on, but may stop in the ranges of a node that is down.",
     data: (Safe, "No copy is removed meanwhile, but a lost one would not be replaced."),
     next: "Restart the approvers. If two are lost for good, use `countersign draft epoch`.",
 };
@@ -254,9 +254,17 @@ pub const REPAIR_BLOCKED: Meaning = Meaning {
 pub const APPROVERS_DOWN: Meaning = Meaning {
     severity: Warning,
     code: "approvers-down",
-    effect: "Repairs need three of the four approvers.",
+    effect: "Repairs and failover need three of the four approvers. With two down, a node that fails stops its ranges.",
     data: NO_COPIES_THERE,
     next: "Restart or replace them.",
+};
+
+pub const FAILOVER_AT_RISK: Meaning = Meaning {
+    severity: Warning,
+    code: "failover-at-risk",
+    effect: "That would leave too few approvers, and every range with a copy on a lost node would stop until they return.",
+    data: NO_COPIES_THERE,
+    next: "Give each approver a rack of its own, and a site of its own if there are sites.",
 };
 
 pub const COORDINATORS_DOWN: Meaning = Meaning {

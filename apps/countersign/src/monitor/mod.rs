@@ -11,6 +11,7 @@
 //! the cluster does not depend on how many people are looking. Nothing here can change the cluster.
 
 pub(crate) mod connections;
+mod failover;
 mod flapping;
 pub mod health;
 mod history;

@@ -51,6 +51,8 @@ pub struct Reading {
     pub holds: BTreeMap<String, Millis>,
     /// The nodes whose drain has ended, whether or not they still run.
     pub drained: BTreeSet<String>,
+    /// The approvers, racks and sites whose loss would stop failover.
+    pub weak_points: Vec<String>,
 }
 
 /// What to say in place of a reading that could not be taken.
@@ -89,7 +91,9 @@ impl Reading {
             .map(|member| member.name.clone())
             .collect();
         let dead_after_ms = charter.limits.dead_after_ms;
-        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms, holds, drained })
+        let is_down = |name: &str| overview.others.iter().any(|it| it.name == name && !it.live);
+        let weak_points = super::failover::weak_points(charter, is_down);
+        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms, holds, drained, weak_points })
     }
 
     /// Why repair cannot go on, apart from the holds that operators chose.
@@ -114,6 +118,7 @@ impl Reading {
             problems.extend(nodes_drained(&drained));
             problems.extend(nodes_held(&self.holds));
             problems.extend(conditions(&self.overview, &self.obstacles()));
+            problems.extend(self.failover());
             problems.extend(router_faults(&self.overview, self.time_ms));
         }
         let sound = self.alerts.iter().filter(|alert| alert.evidence.is_some());
@@ -122,6 +127,20 @@ impl Reading {
         problems.extend(alerts.map(Problem::from_alert));
         problem::sort(&mut problems);
         problems
+    }
+
+    /// Whether approvers are down, or so placed that one failure would leave too few.
+    fn failover(&self) -> Option<Problem> {
+        let down = self.overview.others.iter().filter(|it| it.role == Role::Approver && !it.live);
+        let risk = listed(self.weak_points.iter())
+            .map(|it| format!("Failover stops with the loss of any of: {it}."));
+        match (listed(down.map(|it| &it.name)), risk) {
+            (Some(down), Some(risk)) => {
+                Some(APPROVERS_DOWN.found(format!("Approvers down: {down}.")).with_detail(risk))
+            }
+            (Some(down), None) => Some(APPROVERS_DOWN.found(format!("Approvers down: {down}."))),
+            (None, risk) => risk.map(|risk| FAILOVER_AT_RISK.found(risk)),
+        }
     }
 
     fn doubt(&self) -> Option<Problem> {
@@ -328,7 +347,6 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
         ),
         named(nodes(&|node| node.slow), NODES_SLOW, "Slow nodes"),
         ranges(leaderless(overview), NO_LEADER, "Ranges between leaders"),
-        named(silent(Role::Approver), APPROVERS_DOWN, "Approvers down"),
         named(silent(Role::Coordinator), COORDINATORS_DOWN, "Coordinators down"),
         named(silent(Role::Router), ROUTERS_DOWN, "Routers down"),
         named(nodes(&|node| overview.drift.contains(&node.name)), DRIFTING, "Copies were steered toward"),
@@ -400,6 +418,7 @@ mod tests {
             dead_after_ms: 1,
             holds: BTreeMap::new(),
             drained: drained.iter().map(|&name| name.into()).collect(),
+            weak_points: Vec::new(),
         };
         let problems = reading.problems(Recent { alerts_within: Duration::ZERO });
         problems.into_iter().filter(|it| it.confirmed).map(|it| (it.code, it.severity)).collect()

@@ -2,6 +2,7 @@
 //! to stop.
 
 mod access;
+pub mod approver;
 mod cores;
 pub mod feeder;
 mod log;
@@ -22,7 +23,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use countersign_approver::Approver;
 use countersign_chain::{ChainClient, Start};
 use countersign_coordinator::Coordinator;
 use countersign_credentials::Credentials;
@@ -30,7 +30,7 @@ use countersign_disk::{DirFiles, Disk};
 use countersign_net::{Network, now};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Backoff;
-use countersign_types::{Machine, Member, Role};
+use countersign_types::{Member, Outbox, Role};
 use tracing::level_filters::LevelFilter;
 
 use self::log::Log;
@@ -165,48 +165,31 @@ fn dialling_network(start: &Start) -> Result<Network> {
     Network::new(start.identity.clone(), start.charter.clone(), None).context("cannot start the event loop")
 }
 
-pub fn run_approver(args: &ListenerArgs) -> Result<()> {
-    let readiness = Readiness::start(&args.process.probes)?;
-    let (stop, (start, disk)) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
-    let network = args.network(&start, &stop)?;
-    let own_charter = OwnCharter::keep(&args.process.folder, &start)?;
-    let mut approver = Approver::open(start, open_files(&disk, &stop)?, now())?;
-    serve(network, &mut approver, Approver::chain, stop, readiness, own_charter)?;
-    Ok(approver.save()?)
-}
-
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
-    let readiness = Readiness::start(&args.probes)?;
-    let (stop, (start, disk)) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
-    let network = dialling_network(&start)?;
-    let own_charter = OwnCharter::keep(&args.folder, &start)?;
+    let mut readiness = Readiness::start(&args.probes)?;
+    let (mut stop, (start, disk)) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
+    let mut network = dialling_network(&start)?;
+    let mut own_charter = OwnCharter::keep(&args.folder, &start)?;
     let mut coordinator = Coordinator::open(start, open_files(&disk, &stop)?)?;
-    serve(network, &mut coordinator, Coordinator::chain, stop, readiness, own_charter)?;
+    while stop.requested().is_none() {
+        network.turn(&mut coordinator, Duration::MAX, &mut |_, _| {})?;
+        review(coordinator.chain(), &mut readiness, &mut own_charter, network.outbox());
+    }
+    readiness.set(STOPPING);
+    drop(network);
     coordinator.save();
     Ok(())
 }
 
-fn serve<M: Machine>(
-    mut network: Network,
-    machine: &mut M,
-    chain: fn(&M) -> &ChainClient,
-    mut stop: StopWatcher,
-    mut readiness: Readiness,
-    mut own_charter: OwnCharter,
-) -> Result<()> {
-    while stop.requested().is_none() {
-        network.turn(machine, Duration::MAX, &mut |_, _| {})?;
-        if readiness.is_due() {
-            let chain = chain(machine);
-            own_charter.follow(chain);
-            let verdict = match (chain.forked(), chain.is_fresh(now())) {
-                (true, _) => Err("the command log has forked"),
-                (_, false) => Err("it is behind in the command log, or too few approvers answer"),
-                _ => Ok(()),
-            };
-            readiness.review(verdict, chain.identity().id, chain.charter(), network.outbox());
-        }
+/// For every turn of a process whose work is the command log.
+fn review(chain: &ChainClient, readiness: &mut Readiness, own_charter: &mut OwnCharter, out: &mut Outbox) {
+    if readiness.is_due() {
+        own_charter.follow(chain);
+        let verdict = match (chain.forked(), chain.is_fresh(now())) {
+            (true, _) => Err("the command log has forked"),
+            (_, false) => Err("it is behind in the command log, or too few approvers answer"),
+            _ => Ok(()),
+        };
+        readiness.review(verdict, chain.identity().id, chain.charter(), out);
     }
-    readiness.set(STOPPING);
-    Ok(())
 }

@@ -20,6 +20,12 @@ pub enum Feature {
     /// Transactions have [`Op::IdsInAllTags`](crate::command::Op::IdsInAllTags), and leaders abort one that lacks it.
     IdsInAllTags,
 
+    /// A node's notebook may have lines for the node itself, which say how far a copy has spoken ahead of its disk.
+    KeptWords,
+
+    /// Approvers log deposits, and may say that they hold some which are not synced yet.
+    SyncedDeposits,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

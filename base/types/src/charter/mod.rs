@@ -4,6 +4,7 @@ mod cells;
 mod change;
 mod encoding;
 mod features;
+mod quorums;
 mod seventh;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::cells::{Cell, Cells, Shortage, least_cell_size, site_shares};
 pub use self::change::{Change, Conflict, MAX_RECENT, Part, Recent};
 pub use self::features::Feature;
+pub use self::quorums::Quorums;
 pub use self::seventh::Seventh;
 use crate::{Bytes, ClusterId, Hash, Millis, ProcessId, PublicKey, Signable, Signature};
 

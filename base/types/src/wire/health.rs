@@ -138,7 +138,7 @@ pub enum HealthMessage {
     AskRivals,
     /// From a node to approvers, with how far its log has reached. A disk that loses what it has deposited then shows as old.
     Deposit(Vec<Signed<Parcel>>, Option<Box<Signed<DiskMark>>>),
-    /// The approver holds these, and nothing that their peers have left for the node.
+    /// The approver's disk has these, and it holds nothing that their peers have left for the node.
     Deposited(Vec<ParcelId>),
     /// Some of what an approver holds for the node, each under a number of its own.
     Parcels(Vec<(u64, Signed<Parcel>)>),
@@ -152,6 +152,8 @@ pub enum HealthMessage {
     AskKeyCount,
     /// From a router to nodes, as often as heartbeats: the approvers that do not answer it, if there are any.
     Unanswering(Vec<ProcessId>),
+    /// From an approver whose disk is slow: what [`HealthMessage::Deposited`] says, but a crash may still take them.
+    Held(Vec<ParcelId>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

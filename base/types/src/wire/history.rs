@@ -85,7 +85,8 @@ impl Deposit {
 pub enum Bond {
     /// A quorum has synced those entries.
     Debt,
-    /// It made this deposit itself, which the other may have yet to collect when the two meet.
+    /// It made this deposit itself, which the other may have yet to collect when the two meet. Or, for its own node, it has
+    /// spoken this far ahead of its disk.
     Claim,
 }
 

@@ -186,6 +186,7 @@ kinds! {
     Health::Uncollected:  APPROVER    => NODE,        SMALL;
     Health::AskKeyCount:  &[Router]   => APPROVER,    SMALL;
     Health::Unanswering:  &[Router]   => NODE,        SMALL;
+    Health::Held:         APPROVER    => NODE,        SMALL;
 }
 
 impl MessageKind {

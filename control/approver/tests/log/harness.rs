@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use countersign_approver::Approver;
+use countersign_approver::Office;
 use countersign_chain::{ChainClient, Lineage, Start, Touched};
 use countersign_coordinator::Coordinator;
 use countersign_memory::MemoryDisk;
@@ -25,7 +25,7 @@ const EPOCH_MS: Millis = 1_800_000_000_000;
 const REPEAT_MS: Millis = 2_000;
 
 pub enum Process {
-    Approver(Box<Approver>),
+    Approver(Box<Office>),
     Coordinator(Box<Coordinator>),
     ChainClient(Box<ChainClient>),
 }
@@ -125,7 +125,10 @@ impl Cluster {
         let (genesis, lineage) = (self.genesis.clone(), Arc::new(self.filed.clone()));
         let start = Start { identity, genesis, charter, lineage, seed: self.random.random() };
         let process = match role {
-            Some(Role::Approver) => Process::Approver(Box::new(Approver::open(start, files, now).unwrap())),
+            Some(Role::Approver) => {
+                let wal = Box::new(self.disks.entry(id).or_default().wal());
+                Process::Approver(Box::new(Office::open(start, files, wal, now).unwrap()))
+            }
             Some(Role::Coordinator) => {
                 Process::Coordinator(Box::new(Coordinator::open(start, files).unwrap()))
             }
@@ -136,7 +139,7 @@ impl Cluster {
 
     pub fn chain(&self, id: ProcessId) -> &ChainClient {
         match &self.processes[&id] {
-            Process::Approver(approver) => approver.chain(),
+            Process::Approver(office) => office.approver.chain(),
             Process::Coordinator(coordinator) => coordinator.chain(),
             Process::ChainClient(chain) => chain,
         }

@@ -3,6 +3,7 @@
 mod alerts;
 mod attacks;
 mod checkpoints;
+mod depot;
 mod destinations;
 mod faults;
 mod first_maps;

@@ -68,8 +68,8 @@ impl Cluster {
     }
 
     pub fn approver(&self, seat: usize) -> &Approver {
-        let Process::Approver(approver) = &self.processes[&self.approvers[seat]] else { unreachable!() };
-        approver
+        let Process::Approver(office) = &self.processes[&self.approvers[seat]] else { unreachable!() };
+        &office.approver
     }
 
     pub fn height(&self, id: ProcessId) -> Height {

@@ -90,8 +90,8 @@ fn nor_from_what_had_waited_on_a_link_that_has_closed_since() {
         first_status(&mut cluster, report_all);
         let (id, from) = (cluster.approvers[0], if is_router { cluster.routers[0] } else { N0 });
         let now = cluster.now(id);
-        let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
-        approver.handle_link_down(now, from.into(), &mut Outbox::default());
+        let Some(Process::Approver(office)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+        office.handle_link_down(now, from.into(), &mut Outbox::default());
         assert!(status(&mut cluster).is_none());
         assert_eq!(first_status(&mut cluster, report_all).0.under_replicated, 0);
     }
@@ -103,9 +103,9 @@ fn a_node_whose_link_has_closed_counts_for_no_copy_until_its_next_heartbeat() {
     cluster.run(LISTEN_MS);
     let (id, copies) = (cluster.approvers[0], cluster.map().copies_on(N0));
     let now = cluster.now(id);
-    let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
-    approver.handle_link_down(now, N0.into(), &mut Outbox::default());
-    assert_eq!(approver.status(now).under_replicated, u64::from(copies));
+    let Some(Process::Approver(office)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+    office.handle_link_down(now, N0.into(), &mut Outbox::default());
+    assert_eq!(office.approver.status(now).under_replicated, u64::from(copies));
     cluster.run(2 * HEARTBEAT_MS);
     assert_eq!(cluster.approver(0).status(cluster.now(id)).under_replicated, 0);
 }
@@ -187,12 +187,12 @@ fn a_drain_that_waits_for_a_settlement_says_so() {
         let stats = NodeStats { disputed_versions: 1, ..NodeStats::default() };
         let heartbeat = Heartbeat { healthy: true, stats, ..Heartbeat::default() };
         let (id, now) = (cluster.approvers[0], cluster.now(cluster.approvers[0]));
-        let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+        let Some(Process::Approver(office)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
         for seat in &voters[..holders] {
             let message = HealthMessage::Heartbeat(Box::new(heartbeat.clone()));
-            approver.handle_message(now, seat.node.into(), message.into(), &mut Outbox::default());
+            office.handle_message(now, seat.node.into(), message.into(), &mut Outbox::default());
         }
-        approver.status(now).blocked.iter().any(|reason| reason.contains("draft settle"))
+        office.approver.status(now).blocked.iter().any(|reason| reason.contains("draft settle"))
     };
     assert!(!says_so(&mut cluster, 2));
     cluster.carries_out_orders = false;
@@ -211,10 +211,10 @@ fn the_time_that_a_node_has_asked_for_operators_word_begins_anew_with_each_start
         let stats = NodeStats { unproved: Some((start, 1)), ..NodeStats::default() };
         let heartbeat = Heartbeat { healthy: true, stats, ..Heartbeat::default() };
         let (id, now) = (cluster.approvers[0], cluster.now(cluster.approvers[0]));
-        let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+        let Some(Process::Approver(office)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
         let message = HealthMessage::Heartbeat(Box::new(heartbeat));
-        approver.handle_message(now, N0.into(), message.into(), &mut Outbox::default());
-        approver.status(now).nodes[0].unproved_ms
+        office.handle_message(now, N0.into(), message.into(), &mut Outbox::default());
+        office.approver.status(now).nodes[0].unproved_ms
     };
     let times =
         [(0, 7), (4_000, 7), (4_000, 8)].map(|(time_ms, start)| asks_after(&mut cluster, time_ms, start));

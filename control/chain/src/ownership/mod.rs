@@ -60,6 +60,7 @@ pub fn check(folder: &dyn DataFolder, start: &Start) -> Result<(), ClaimError> {
 fn stamp(folder: &mut dyn DataFolder, start: &Start) -> Result<(), ClaimError> {
     let parts: &[Part] = match start.role() {
         Some(Role::Node) => &[Part::Wal, Part::Store, Part::Files],
+        Some(Role::Approver) => &[Part::Wal, Part::Files],
         _ => &[Part::Files],
     };
     for &part in parts {

@@ -2,24 +2,21 @@
 //!
 //! A node *claims* a peer at every approver before it puts that peer out, and until it has told the peer of all that
 //! passed meanwhile. An approver *grants* the claim unless the peer is a *rival*, whose own claim came first, or has left
-//! [deposits](crate::trust::depositing) that the node has yet to collect. It takes three approvers, and any two threes share an honest one.
+//! [deposits](crate::trust::depositing) that the node has yet to collect. It takes a [quorum](Quorums), and any two of those meet.
 //!
 //! If two claim at once, the one that [ranks](Rank) lower withdraws. It backs nothing in their ranges until the two hear each
 //! other, or approvers lose the other node. No time ends that wait.
 //!
-//! A lost site can hold two approvers, and failover must not need the approvers at all. So the node does without one that is
-//! *away*: it answers neither this node nor a router.
+//! A lost site can hold two approvers. The node does without those if both are *away*: they answer neither it nor a router.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use countersign_types::block::QUORUM;
 use countersign_types::starts::StartId;
 use countersign_types::wire::health::{self, GRANT_MS, HEARTBEAT_MS, HealthMessage, LEASE_MS, Need, Rivals};
-use countersign_types::{Millis, Outbox, ProcessId};
+use countersign_types::{Millis, Outbox, ProcessId, Quorums};
 
 use crate::limits::*;
-
-/// How many approvers must agree, by how many are away. That is three, or all that are left.
-const NEEDED: [usize; 5] = [3, 3, 2, 1, 0];
 
 /// The least goes first. Sites come before ids, so that a cut between two sites stops only one of them.
 pub type Rank<'a> = (Need, Option<&'a str>, ProcessId);
@@ -53,7 +50,9 @@ pub struct Claims {
     asked_ms: BTreeMap<ProcessId, Millis>,
     /// The approvers that each router misses, and when it said so.
     unanswering: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
-    away: usize,
+    away: BTreeSet<ProcessId>,
+    /// By the charter, whoever is away.
+    pub quorums: Quorums,
     /// An approver is new or back, and may lack this node's deposits.
     pub has_newcomer: bool,
     /// For its rivals, and for the peers that it has listed.
@@ -89,14 +88,24 @@ impl Claims {
             !self.approvers.contains_key(id)
                 || self.asked_ms.get(id).is_some_and(|at| now - at >= patience_ms)
         };
-        let away =
-            BTreeSet::from_iter(self.unanswering.values().flat_map(|(_, ids)| ids).filter(is_silent)).len();
-        self.away = if away > 1 && is_outnumbered() { 0 } else { away };
+        self.away = self.unanswering.values().flat_map(|(_, ids)| ids).filter(is_silent).copied().collect();
+        if self.away.len() > 1 && is_outnumbered() {
+            self.away.clear();
+        }
     }
 
-    /// How many approvers must grant a claim, or hold a deposit.
-    pub fn needed(&self) -> usize {
-        NEEDED.get(self.away).copied().unwrap_or(0)
+    /// The sets of approvers whose grant or receipt it takes now.
+    pub fn usable(&self) -> Quorums {
+        self.quorums.without(|id| self.away.contains(&id))
+    }
+
+    fn needed(&self) -> usize {
+        self.usable().least()
+    }
+
+    /// Whether no honest approver may be left to say which nodes run.
+    pub fn is_blind(&self) -> bool {
+        self.away.len() >= QUORUM
     }
 
     /// Any that an approver names.
@@ -120,13 +129,20 @@ impl Claims {
     }
 
     /// The answers to its present claim.
-    fn answers(&self, peer: ProcessId) -> impl Iterator<Item = &Approver> {
+    fn answers(&self, peer: ProcessId) -> impl Iterator<Item = (ProcessId, &Approver)> + Clone {
         let serial = self.own.get(&peer).map_or(u64::MAX, |claim| claim.serial);
-        self.approvers.values().filter(move |it| it.read.0 >= serial)
+        self.approvers.iter().map(|(&id, it)| (id, it)).filter(move |(_, it)| it.read.0 >= serial)
+    }
+
+    /// Whether a quorum has granted the claim, and keeps it until then.
+    fn is_granted_until(&self, peer: ProcessId, until_ms: Millis) -> bool {
+        let granting =
+            self.answers(peer).filter(|(_, it)| it.granted.contains(&peer) && until_ms <= it.read.1);
+        self.usable().is_among(granting.map(|(id, _)| id))
     }
 
     pub fn is_granted(&self, peer: ProcessId) -> bool {
-        self.answers(peer).filter(|it| it.granted.contains(&peer)).count() >= self.needed()
+        self.is_granted_until(peer, 0)
     }
 
     /// Whether a claim must give way to a rival that so many approvers put first. One of those may lie, so it counts only
@@ -138,13 +154,12 @@ impl Claims {
 
     /// Whether the grant outlasts a lease that is given now.
     pub fn is_granted_for_a_lease(&self, peer: ProcessId, now: Millis) -> bool {
-        let lasts = |it: &&Approver| now + LEASE_MS < it.read.1;
-        self.answers(peer).filter(|it| it.granted.contains(&peer)).filter(lasts).count() >= self.needed()
+        self.is_granted_until(peer, now + LEASE_MS + 1)
     }
 
     /// Whether its grant has lapsed, and the peer has claimed it since. One refusal is enough if that leaves too few for a grant.
     pub fn is_displaced(&self, peer: ProcessId) -> bool {
-        let refuses = |it: &&Approver| it.rivals.contains_key(&peer) && !it.granted.contains(&peer);
+        let refuses = |(_, it): &(_, &Approver)| it.rivals.contains_key(&peer) && !it.granted.contains(&peer);
         self.must_yield(peer, self.answers(peer).filter(refuses).count())
     }
 

@@ -8,7 +8,7 @@ use countersign_types::rate::Bucket;
 use countersign_types::wire::health::{
     DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, Listing, NodeStats, Word,
 };
-use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
+use countersign_types::{Millis, Outbox, Peer, ProcessId, Quorums, Role, Signed};
 
 use super::alone::Outlook;
 use super::cost::Cost;
@@ -178,9 +178,9 @@ impl Heartbeats {
                 Some(Heard::default())
             }
             (Role::Approver, HealthMessage::Uncollected(peers)) => {
-                let needed = env.peers.alone.claims.needed();
+                let quorums = env.peers.alone.claims.usable();
                 if let Some(uncollected) = &mut env.starts.uncollected {
-                    uncollected.note(from.id, peers, needed, now)
+                    uncollected.note(from.id, peers, quorums, now)
                 }
                 Some(Heard::default())
             }
@@ -285,6 +285,7 @@ impl Heartbeats {
         let site = &|node| env.chain.charter().site(node);
         env.peers.alone.note_lapses(now);
         let mut claims = std::mem::take(&mut env.peers.alone.claims);
+        claims.quorums = Quorums::of(env.chain.charter());
         claims.find_away(patience_ms, || is_outnumbered(env), now);
         env.peers.alone.claims = claims;
         env.peers.alone.follow(&env.local.untold, now);
@@ -349,7 +350,7 @@ impl Heartbeats {
         self.tick_alone(env, out);
         if let Some(uncollected) = &mut env.starts.uncollected {
             let approvers = env.chain.charter().with_role(Role::Approver);
-            uncollected.tick(approvers, env.peers.alone.claims.needed(), env.clock.steady_ms, out);
+            uncollected.tick(approvers, env.peers.alone.claims.usable(), env.clock.steady_ms, out);
         }
         env.peers.tick(env.clock.steady_ms).into_iter().for_each(|node| ping(node, env, out));
     }
@@ -383,7 +384,7 @@ impl Heartbeats {
         }
         env.peers.note_the_gone(|node| env.chain.map().is_dead(node), |node| charter.role(node).is_none());
         // With no approvers to ask, any silent peer may be running, and the lead must go to a voter that hears it.
-        let is_blind = env.peers.alone.claims.needed() < ENOUGH_APPROVERS;
+        let is_blind = env.peers.alone.claims.is_blind();
         let is_running = |node| charter.role(node).is_some() && (is_blind || self.approvers_hear(node));
         let cut_off = env.peers.find_cut_off(now, is_running);
         self.set_isolation(cut_off, env);

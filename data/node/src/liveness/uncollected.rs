@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Millis, Outbox, ProcessId};
+use countersign_types::{Millis, Outbox, ProcessId, Quorums};
 
 use crate::limits::*;
 
@@ -29,18 +29,17 @@ impl Uncollected {
         self.peers.as_ref()
     }
 
-    /// It takes `needed` answers.
-    pub fn note(&mut self, approver: ProcessId, peers: BTreeSet<ProcessId>, needed: usize, now: Millis) {
+    pub fn note(&mut self, approver: ProcessId, peers: BTreeSet<ProcessId>, quorums: Quorums, now: Millis) {
         self.named.insert(approver, (now, peers));
-        self.review(needed);
+        self.review(quorums);
     }
 
     /// One approver's word is not enough, since it could bar a peer for good.
-    fn review(&mut self, needed: usize) {
+    fn review(&mut self, quorums: Quorums) {
         let is_named = |peer: &ProcessId| {
             self.named.values().filter(|it| it.1.contains(peer)).count() >= ENOUGH_APPROVERS
         };
-        if self.peers.is_none() && self.named.len() >= needed {
+        if self.peers.is_none() && quorums.is_among(self.named.keys().copied()) {
             self.peers = Some(self.named.values().flat_map(|it| &it.1).copied().collect());
         }
         self.peers.iter_mut().for_each(|peers| peers.retain(is_named));
@@ -49,12 +48,12 @@ impl Uncollected {
     pub fn tick(
         &mut self,
         approvers: impl Iterator<Item = ProcessId>,
-        needed: usize,
+        quorums: Quorums,
         now: Millis,
         out: &mut Outbox,
     ) {
         self.named.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
-        self.review(needed);
+        self.review(quorums);
         if self.peers.as_ref().is_none_or(|peers| !peers.is_empty()) && now >= self.ask_at {
             self.ask_at = now + if self.peers.is_none() { PROBE_MS } else { 2 * PROBE_MS };
             approvers.for_each(|id| out.send(id, HealthMessage::AskUncollected));

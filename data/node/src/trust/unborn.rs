@@ -34,7 +34,7 @@ impl Unborn {
         let mut out = Vec::new();
         let empty = self.0.get_mut(&range)?;
         empty.step(asker, question, |_, _| Verdict::Refuse, env, &mut out);
-        empty.unsaved(|peer, bond, deposit| env.local.notebook.jot((peer, bond, deposit)));
+        super::keeping::jot(empty, env);
         out.into_iter().find_map(|it| {
             if let Output::Send { term, message, .. } = it { Some((term, message)) } else { None }
         })

@@ -5,7 +5,7 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::wire::health::{HealthMessage, Need, Rivals};
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::Body;
-use countersign_types::{Message, Millis, ProcessId, Role};
+use countersign_types::{Charter, Message, Millis, ProcessId, Role};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -16,6 +16,25 @@ use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes};
 /// Every start is long past.
 fn steady(nodes: usize, ranges: usize) -> Cluster {
     let mut cluster = Cluster::new(nodes, ranges);
+    cluster.run(5_000);
+    cluster.write("k");
+    cluster
+}
+
+/// Puts the approvers in these racks, each named by a letter. Two that share one may be lost together, as two in one site may.
+pub fn place_approvers(charter: &mut Charter, racks: &str) {
+    let approvers = charter.members.iter_mut().filter(|it| it.role == Role::Approver);
+    approvers.zip(racks.chars()).for_each(|(member, rack)| member.rack = rack.into());
+}
+
+const APART: &str = "wxyz";
+const TWO_TOGETHER: &str = "xyzz";
+const TWO_AND_TWO: &str = "xxzz";
+
+fn steady_with_approvers_in(racks: &str) -> Cluster {
+    let mut genesis = countersign_testbed::genesis(3, 3, 1);
+    place_approvers(&mut genesis.charter, racks);
+    let mut cluster = Cluster::found(genesis, 0);
     cluster.run(5_000);
     cluster.write("k");
     cluster
@@ -34,7 +53,14 @@ pub fn is_claim(sent: &Sent) -> bool {
     matches!(
         sent.message,
         Message::Health(
-            Claims(_) | AskRivals | Rivals(_) | Deposit(..) | Deposited(_) | AskUncollected | Uncollected(_)
+            Claims(_)
+                | AskRivals
+                | Rivals(_)
+                | Deposit(..)
+                | Deposited(_)
+                | Held(_)
+                | AskUncollected
+                | Uncollected(_)
         )
     )
 }
@@ -112,19 +138,31 @@ fn only_one_end_of_a_cut_goes_on_unless_each_has_two_approvers_away() {
     }
 }
 
-/// At first each end sees what it would if the other's site were lost with two approvers.
+/// Routers miss all that either end misses, so each end sees what it would if the other had been lost with those.
 #[test]
-fn one_end_of_a_cut_gives_way_as_soon_as_the_two_share_an_approver() {
-    for later in [[&[1][..], &[0]], [&[1, 3], &[0]], [&[1], &[0, 2]], [&[], &[]]] {
-        let mut cluster = steady(3, 1);
+fn never_do_both_ends_of_a_cut_go_on_whichever_approvers_each_misses() {
+    let missed: [[&[usize]; 2]; 6] = [
+        [&[0, 1], &[2, 3]],
+        [&[2, 3], &[0, 1]],
+        [&[1, 3], &[0, 2]],
+        [&[0], &[1, 2, 3]],
+        [&[], &[0, 1, 2, 3]],
+        [&[0, 1, 2, 3], &[0, 1, 2, 3]],
+    ];
+    for (racks, [one, other]) in
+        [APART, TWO_TOGETHER, TWO_AND_TWO].into_iter().flat_map(|it| missed.map(|m| (it, m)))
+    {
+        let mut cluster = steady_with_approvers_in(racks);
         let [_, ends @ ..] = cluster.voters();
-        cut_with_approvers(&mut cluster, ends, [&[1, 3], &[0, 2], &[0, 1, 2, 3]]);
-        cluster.run(3_000);
-        cluster.write("k");
-        assert!(do_both_go_on(&cluster, ends));
-        cut_with_approvers(&mut cluster, ends, [later[0], later[1], &[0, 1, 2, 3]]);
+        cut_with_approvers(&mut cluster, ends, [one, other, &[0, 1, 2, 3]]);
+        for _ in 0..7_000 / TICK_MS {
+            cluster.run(TICK_MS);
+            assert!(!do_both_go_on(&cluster, ends), "both go on alone: {racks:?}, {one:?}, {other:?}");
+        }
+        cut_with_approvers(&mut cluster, ends, [&[1], &[0], &[0, 1, 2, 3]]);
         cluster.run(2_000);
-        assert!(!do_both_go_on(&cluster, ends), "both go on alone, and miss {later:?}");
+        assert!(!do_both_go_on(&cluster, ends));
+        cut_with_approvers(&mut cluster, ends, [&[], &[], &[]]);
         assert_serves_within(&mut cluster, 3_000);
     }
 }
@@ -197,13 +235,36 @@ fn a_range_goes_on_without_a_node_that_hears_only_approvers_and_strangers() {
     }
 }
 
+/// Returns the cluster, in which the leader and the approvers at these places have just been cut off.
+fn lose_the_leader_with(racks: &str, lost: &[usize]) -> Cluster {
+    let mut cluster = steady_with_approvers_in(racks);
+    let approvers = cluster.with_role(Role::Approver);
+    let gone = Vec::from_iter(lost.iter().map(|&at| approvers[at]).chain([cluster.voters()[0]]));
+    cluster.lose(move |sent| gone.iter().any(|&id| sent.touches(id)));
+    cluster
+}
+
 #[test]
-fn a_range_goes_on_without_a_node_that_is_lost_with_any_number_of_approvers() {
-    for lost in 1..=4 {
-        let mut cluster = steady(3, 1);
-        let gone = [&cluster.with_role(Role::Approver)[..lost], &cluster.voters()[..1]].concat();
-        cluster.lose(move |sent| gone.iter().any(|&id| sent.touches(id)));
-        assert_serves_within(&mut cluster, 1_000);
+fn a_range_goes_on_without_a_node_that_is_lost_with_the_approvers_of_any_one_place() {
+    let places =
+        [APART, TWO_TOGETHER].into_iter().flat_map(|racks| racks.chars().map(move |rack| (racks, rack)));
+    for (racks, rack) in places.chain([(TWO_AND_TWO, 'z')]) {
+        let lost = Vec::from_iter(racks.match_indices(rack).map(|(at, _)| at));
+        assert_serves_within(&mut lose_the_leader_with(racks, &lost), 1_000);
+    }
+}
+
+#[test]
+fn with_any_other_approvers_lost_it_waits_until_they_are_back() {
+    for (racks, lost) in
+        [(APART, &[2, 3][..]), (TWO_TOGETHER, &[0, 3]), (TWO_AND_TWO, &[0, 1]), (TWO_AND_TWO, &[0, 1, 2, 3])]
+    {
+        let mut cluster = lose_the_leader_with(racks, lost);
+        cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
+        assert!(cluster.await_result(0).is_err(), "{racks:?} without {lost:?}");
+        let leader = cluster.voters()[0];
+        cluster.lose(move |sent| sent.touches(leader));
+        assert_serves_within(&mut cluster, 2_000);
     }
 }
 
@@ -310,9 +371,9 @@ fn a_range_goes_on_without_a_site_that_only_the_fourth_approver_still_hears() {
 }
 
 #[test]
-fn a_range_serves_beside_a_cut_link_however_many_approvers_are_down() {
-    for (down, third) in (1..=4).flat_map(|down| (0..3).map(move |third| (down, third))) {
-        let mut cluster = steady(3, 1);
+fn a_range_serves_beside_a_cut_link_while_the_approvers_of_one_place_are_down() {
+    for (down, third) in (1..=2).flat_map(|down| (0..3).map(move |third| (down, third))) {
+        let mut cluster = steady_with_approvers_in(if down == 1 { APART } else { TWO_TOGETHER });
         let ends = [1, 2].map(|at| cluster.voters()[(third + at) % 3]);
         let approvers = cluster.with_role(Role::Approver);
         approvers[4 - down..].iter().for_each(|&id| cluster.crash(id));
@@ -324,8 +385,7 @@ fn a_range_serves_beside_a_cut_link_however_many_approvers_are_down() {
         });
         cluster.run(400);
         cluster.lose(is_cut);
-        // With no approver both ends go on, and reads wait until the third copy leads.
-        assert_serves_within(&mut cluster, if down < 4 { 2_500 } else { 3_500 });
+        assert_serves_within(&mut cluster, 2_500);
     }
 }
 

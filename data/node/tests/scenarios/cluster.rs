@@ -31,6 +31,8 @@ use countersign_types::{
     RulesVersion, Standing, codec,
 };
 
+use crate::rubber_stamps::rubber_stamp;
+
 pub const FIRST: RangeId = RangeId(0);
 pub const DEAD_AFTER_MS: Millis = 3_000;
 pub const DELETE_AFTER_MS: Millis = 5_000;
@@ -98,6 +100,8 @@ pub struct Cluster {
     /// Otherwise the deposits of a node that is backed up lack its disk's marks, which would show an old disk before the
     /// proofs are put to the test.
     pub deposits_marks: bool,
+    /// Until the network heals, [these](crate::rubber_stamps) answer all claims and deposits.
+    pub has_rubber_stamps: bool,
     backed_up: RefCell<BTreeSet<ProcessId>>,
     pub reported: BTreeSet<Kind>,
     pub details: BTreeSet<(Kind, String)>,
@@ -155,6 +159,7 @@ impl Cluster {
             deniers: BTreeSet::new(),
             lost_receipts: None,
             deposits_marks: false,
+            has_rubber_stamps: false,
             backed_up: RefCell::default(),
             reported: BTreeSet::new(),
             details: BTreeSet::new(),
@@ -275,7 +280,7 @@ impl Cluster {
 
     pub fn heal(&mut self) {
         self.lose(|_| false);
-        self.lost_receipts = None;
+        (self.lost_receipts, self.has_rubber_stamps) = (None, false);
     }
 
     /// Messages that were sent long ago arrive now, whatever is being lost.
@@ -390,6 +395,9 @@ impl Cluster {
     }
 
     fn send(&mut self, mut sent: Sent) {
+        if let Some(answer) = self.has_rubber_stamps.then(|| rubber_stamp(&sent)).flatten() {
+            return self.in_flight.push_back(answer);
+        }
         match &mut sent.message {
             Message::Chain(ChainMessage::Notices(notices)) => {
                 for report in notices.iter().map(|notice| &notice.value.report) {
@@ -419,7 +427,7 @@ impl Cluster {
     /// The first approver's.
     pub fn map(&self) -> &Map {
         let approver = self.running.values().find_map(|program| match program {
-            Program::Approver(approver) => Some(approver),
+            Program::Approver(office) => Some(&office.approver),
             _ => None,
         });
         approver.expect("no test stops the approvers").chain().map()
@@ -432,6 +440,11 @@ impl Cluster {
     pub fn node_mut(&mut self, node: ProcessId) -> &mut Node {
         let Some(Program::Node(node)) = self.running.get_mut(&node) else { panic!("the node is down") };
         node
+    }
+
+    pub fn office(&mut self, id: ProcessId) -> &mut roles::Office {
+        let Some(Program::Approver(office)) = self.running.get_mut(&id) else { panic!("it is down") };
+        office
     }
 
     pub fn sessions(&mut self, node: ProcessId) -> &mut Sessions {

@@ -270,6 +270,7 @@ fn also_if_the_old_disk_has_forgotten_its_leaders_election() {
     cluster.write("k");
     let backup = cluster.back_up(restored);
     cluster.lose(move |sent| approvers.iter().any(|&id| sent.touches(id)));
+    cluster.has_rubber_stamps = true;
     cluster.crash(down);
     cluster.set("k", "stranded");
     [keeper, restored].into_iter().for_each(|node| cluster.lose_power(node));
@@ -380,8 +381,10 @@ fn nor_if_the_range_had_gone_on_without_it_before_that_restart() {
     let unheard = [cluster.with_role(Role::Approver), vec![cluster.with_role(Role::Router)[1]]].concat();
     let router = cluster.with_role(Role::Router)[1];
     cluster.lose(move |sent| unheard.iter().any(|&id| sent.touches(id)));
+    cluster.has_rubber_stamps = true;
     cluster.write("k");
     cluster.write("k");
+    cluster.has_rubber_stamps = false;
     cluster.lose(move |sent| sent.touches(router));
     assert!(!is_reported(cluster, voters));
 }

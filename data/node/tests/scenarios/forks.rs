@@ -12,6 +12,7 @@ use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Failure, Message, ProcessId, Role, Standing};
 
 use crate::altered::bodies;
+use crate::claims::place_approvers;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
 use crate::moves::has_entries;
 
@@ -199,9 +200,8 @@ fn a_liar_loses_no_write_if_a_peer_that_went_on_alone_is_then_cut_off_from_all()
 }
 
 /// Each honest copy has a router and two approvers on its side of a cut, and the liar reaches first one side and then
-/// the other. To each, the other side looks like a lost site.
-fn fork_across_a_partition() -> (Cluster, ProcessId) {
-    let mut cluster = Cluster::new(3, 1);
+/// the other. To each, the other side looks like a lost site. Returns whether the first has acknowledged a write.
+fn fork_across_a_partition(cluster: &mut Cluster) -> bool {
     let [leader, liar, _] = cluster.voters();
     let (approvers, routers) = (cluster.with_role(Role::Approver), cluster.with_role(Role::Router));
     let side = [leader, approvers[2], approvers[3], routers[1]];
@@ -210,7 +210,7 @@ fn fork_across_a_partition() -> (Cluster, ProcessId) {
     cluster.run(8_000);
     let (backup, progress) = (cluster.back_up(liar), cluster.disk(liar).page().read().unwrap());
     cluster.submit(1, Op::Set { key: bytes("a"), value: bytes("a") });
-    cluster.await_result(1).unwrap();
+    let is_acknowledged = cluster.await_result(1).is_ok();
     cluster.lose(move |it| is_across(it) && (!it.touches(liar) || it.touches(leader)));
     cluster.lose_power(liar);
     cluster.disk(liar).restore(&backup);
@@ -218,19 +218,29 @@ fn fork_across_a_partition() -> (Cluster, ProcessId) {
     cluster.deniers.insert(liar);
     cluster.start(liar);
     cluster.run(3 * DEAD_AFTER_MS);
-    (cluster, leader)
+    is_acknowledged
 }
 
+/// The side that takes the write may go on only with the first placement.
 #[test]
-#[should_panic(expected = "an acknowledged write is gone")]
-fn known_issue_a_liar_loses_no_write_across_a_cut_that_parts_the_approvers_and_the_routers() {
-    let (mut cluster, _) = fork_across_a_partition();
-    assert_ne!(read(&mut cluster, "a"), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");
+fn a_liar_loses_no_write_across_a_cut_that_parts_the_approvers_and_the_routers() {
+    for (at, racks) in ["zzxy", "xxzz", "xyzz", "wxyz"].into_iter().enumerate() {
+        let mut genesis = countersign_testbed::genesis(3, 3, 1);
+        place_approvers(&mut genesis.charter, racks);
+        let mut cluster = Cluster::found(genesis, 0);
+        let is_acknowledged = fork_across_a_partition(&mut cluster);
+        let is_absent = read(&mut cluster, "a") == Ok(Reply::One(Value::Nil));
+        assert!(!(is_acknowledged && is_absent), "{racks}: an acknowledged write is gone");
+        assert_eq!(is_acknowledged, at == 0, "{racks}");
+    }
 }
 
 #[test]
 fn copies_that_have_forked_keep_their_writes_and_report_that_when_they_meet() {
-    let (mut cluster, leader) = fork_across_a_partition();
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, ..] = cluster.voters();
+    cluster.has_rubber_stamps = true;
+    assert!(fork_across_a_partition(&mut cluster));
     cluster.write("b");
     cluster.heal();
     cluster.run_until("it was reported", |it| it.reported.contains(&Kind::WritesDropped));

@@ -23,13 +23,13 @@ fn each_cast() -> impl Iterator<Item = (Cluster, [ProcessId; 3])> {
 }
 
 /// The next write then takes no time, so no approver sees the liar's disk grow.
-fn go_on_without(cluster: &mut Cluster, node: ProcessId) {
+pub fn go_on_without(cluster: &mut Cluster, node: ProcessId) {
     cluster.crash(node);
     cluster.write("c");
 }
 
 #[track_caller]
-fn assert_is_not_gone(cluster: &mut Cluster, key: &str) {
+pub fn assert_is_not_gone(cluster: &mut Cluster, key: &str) {
     cluster.run(20_000);
     cluster.submit(0, Op::Get { key: bytes(key) });
     assert_ne!(cluster.await_result(0), Ok(Reply::One(Value::Nil)), "an acknowledged write is gone");

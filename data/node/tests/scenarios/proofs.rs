@@ -19,7 +19,6 @@ use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::claims::is_claim;
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Host, Sent, bytes};
 use crate::stops::{assert_waits, carries_mark, is_health_with, is_ready};
 
@@ -228,12 +227,9 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     let stopped = cluster.back_up(node);
     let unseen = [&cluster.with_role(Role::Approver)[..], &[new]].concat();
     cluster.amend(|charter| charter.limits.dead_after_ms = 600_000);
-    // No router hears the approvers either, so both the node and the new voter go on without them, and each other.
-    let is_unseen = move |sent: &Sent| {
-        is_health_with(sent, node, &unseen)
-            || (is_claim(sent) && (sent.touches(node) || sent.touches(new)))
-            || matches!(sent.message, Message::Health(HealthMessage::KeyCount(_)))
-    };
+    // So both the node and the new voter go on without each other.
+    cluster.has_rubber_stamps = true;
+    let is_unseen = move |sent: &Sent| is_health_with(sent, node, &unseen);
     cluster.lose(is_unseen.clone());
     cluster.start(node);
     cluster.run(2_000);
@@ -244,6 +240,7 @@ fn an_old_disk_that_has_learned_of_a_new_voter_is_not_believed_on_its_word() {
     cluster.lose(move |sent| is_unseen(sent) || sent.touches(new));
     cluster.write("c");
 
+    cluster.has_rubber_stamps = false;
     cluster.lose_power(node);
     cluster.disk(node).restore(&stopped);
     cluster.lose(move |sent| (sent.touches(new) && sent.touches(leader)) || has_append(sent));

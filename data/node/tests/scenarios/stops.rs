@@ -187,6 +187,8 @@ fn a_node_is_let_back_without_approvers_if_all_the_voters_are_there() {
     cluster.with_role(Role::Approver).into_iter().for_each(|id| cluster.crash(id));
     cluster.start(back);
     cluster.run(1_000);
+    // These record no start.
+    cluster.has_rubber_stamps = true;
     cluster.crash(other);
     assert_serves_after_start(&mut cluster, &[]);
 }

@@ -10,6 +10,13 @@ impl<C: Change> Raft<C> {
     /// Takes on whatever the owner keeps for this copy.
     #[cold]
     pub(super) fn take_kept(&mut self, env: &dyn Environment) {
+        let State { accounts, log, members, me, .. } = &self.state;
+        let word = env.kept(members.latest().range, me.node, Bond::Claim).filter(|it| it.to == me.copy);
+        if let Some(Deposit { term, link, .. }) = word {
+            let is_lost = link.at.index > 0 && !log.includes(&link);
+            let may_deposit = accounts.voters().any(|it| env.deposits_for(it.seat.node));
+            self.observe_term(term.saturating_add((is_lost && may_deposit).into()), env);
+        }
         let State { accounts, log, members, me, .. } = &mut self.state;
         for account in &mut accounts.others {
             let (Seat { node, copy }, range) = (account.seat, members.latest().range);
@@ -96,6 +103,12 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// Whether its disk has the deposit's entries and term. If not, the deposit must not leave before the next sync: after a
+    /// crash it would outrank the next start's deposits of other entries.
+    pub fn has_saved_all_of(&self, deposit: &Deposit) -> bool {
+        deposit.link.at.term == deposit.term && self.has_saved(&deposit.link)
+    }
+
     /// Whether a restart would find the entries through this one in the log.
     #[inline]
     fn has_saved(&self, link: &Link) -> bool {
@@ -103,10 +116,31 @@ impl<C: Change> Raft<C> {
         link.at.index <= accounts.synced.max(log.base().index) && log.includes(link) && !awaits_save
     }
 
+    /// Whether a restart would find this entry in the log, or one of a later term. With no index, any of its term will do.
+    fn has_outgrown(&self, link: &Link) -> bool {
+        let State { accounts, log, awaits_save, .. } = &self.state;
+        let term = log.term_at(accounts.synced.max(log.base().index)).filter(|_| !awaits_save).unwrap_or(0);
+        term > link.at.term || (term == link.at.term && (link.at.index == 0 || self.has_saved(link)))
+    }
+
     /// What other copies rely on, and a restart would forget unless the owner keeps it.
+    ///
+    /// That includes a line for its own node, with how far ahead of its disk it has *spoken*. A peer that has heard it in a
+    /// term takes no deposit of an earlier one, and a peer that has noted an entry takes none of a lesser position. So the next
+    /// start enters that term. If it has lost that entry, it enters the one after before it makes any deposit.
     #[inline]
     pub fn unsaved(&self, mut keep: impl FnMut(ProcessId, Bond, Deposit)) {
-        let State { accounts, members, me, term, .. } = &self.state;
+        let State { accounts, members, log, me, term, .. } = &self.state;
+        let entered = Link { at: Position { term: *term, index: 0 }, ..Link::default() };
+        let link = log.link_at(accounts.asked).filter(|it| it.at > entered.at).unwrap_or(entered);
+        if !self.has_outgrown(&link) && !self.is_retiring {
+            let (range, passed) = (members.latest().range, Link::default());
+            keep(
+                me.node,
+                Bond::Claim,
+                Deposit { range, from: me.copy, to: me.copy, term: *term, passed, link },
+            );
+        }
         for Account { seat, debt, .. } in &accounts.others {
             if let Some(&Debt { passed, link, .. }) = debt.as_deref().filter(|it| !self.has_saved(&it.link)) {
                 let range = members.latest().range;
@@ -121,6 +155,9 @@ impl<C: Change> Raft<C> {
 
     /// Whether the owner need no longer keep this, or `None` if it is from or for a copy that this one does not know.
     pub fn is_done_with(&self, node: ProcessId, bond: Bond, kept: &Deposit) -> Option<bool> {
+        if (node, kept.to) == (self.me().node, self.me().copy) {
+            return Some(self.has_outgrown(&kept.link));
+        }
         let is_its = |it: &&Account| it.seat == Seat { node, copy: kept.from } && kept.to == self.me().copy;
         let account = self.state.accounts.others.iter().find(is_its)?;
         let is_released = match bond {

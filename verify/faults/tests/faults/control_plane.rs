@@ -17,10 +17,16 @@ fn data_is_served_and_leaders_are_elected_with_no_control_plane() {
     rig.outwait_death();
     rig.write_everywhere();
     rig.inject(Fault::Kill, &leader);
+    rig.heal(Fault::Kill, &leader);
+    rig.write_everywhere();
+    // To go on without a node takes three approvers, and no coordinator.
+    let three = &rig.cluster.with_role("approver")[..3];
+    rig.inject(Fault::Kill, &leader);
+    rig.heal(Fault::Kill, three);
     rig.write_everywhere();
     rig.load.wait_for_writes(1000);
     rig.load.read_back();
-    rig.heal(Fault::Kill, &control_plane);
+    rig.heal(Fault::Kill, &Vec::from_iter(control_plane.into_iter().filter(|name| !three.contains(name))));
     rig.cluster.wait_until_repaired();
     rig.heal(Fault::Kill, &leader);
     rig.finish();

@@ -1,4 +1,4 @@
-//! Two failures lose an acknowledged write if operators vouch for the old disk. The copy that still has it keeps it, and says so.
+//! An acknowledged write is lost if operators vouch for an old disk, and approvers have lost their deposits. The copy that still has it keeps it, and says so.
 
 use std::slice;
 
@@ -22,10 +22,10 @@ fn lose_acknowledged_writes(nodes: usize, keeper: Keeper, values: &[&str]) {
     assert_eq!(cluster.client().insist(&["SET", KEY, "before"]), Reply::ok());
     let (keeper, restored) = if keeper == Keeper::Leader { (leader, follower) } else { (follower, leader) };
 
-    // No one who stays may learn how far the disk got, or it would be found old and nothing would be lost.
+    // No one may remember how far the disk got, or it would be found old and nothing would be lost.
     let mut others = cluster.names(|it| it.role == "node" && it.name != keeper && it.name != restored);
     assert!(others.contains(&down));
-    others.extend(approvers);
+    others.extend(cluster.with_role("coordinator"));
     cluster.kill(&others);
     let (disk, backup) = (cluster.member(&restored).data_dir.clone(), cluster.scratch().join("backup"));
     cluster.pause(&[&restored]);
@@ -35,7 +35,10 @@ fn lose_acknowledged_writes(nodes: usize, keeper: Keeper, values: &[&str]) {
         assert_eq!(cluster.client().insist(&["SET", KEY, value]), Reply::ok());
     }
     cluster.lose_power(&[&keeper, &restored]);
+    cluster.kill(&approvers);
+    approvers.iter().for_each(|name| damage::lose_depot(&cluster.member(name).data_dir));
     damage::copy(&backup, &disk);
+    others.extend(approvers);
     others.push(restored.clone());
     cluster.restart(&others);
     cluster.vouch_for(&[restored]);

@@ -156,7 +156,7 @@ impl World<'_> {
 
     pub(super) fn statuses(&self) -> impl Iterator<Item = (&Process, Status)> {
         self.processes.iter().filter_map(|process| match &process.program {
-            Some(Program::Approver(approver)) => Some((process, approver.status(process.now(self.time)))),
+            Some(Program::Approver(it)) => Some((process, it.approver.status(process.now(self.time)))),
             _ => None,
         })
     }

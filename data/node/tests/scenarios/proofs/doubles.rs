@@ -112,7 +112,6 @@ fn a_process_that_is_cut_off_stops_within_half_a_minute_beside_a_clone_that_oper
 }
 
 #[test]
-#[should_panic(expected = "an old value was read")]
-fn known_issue_it_goes_on_if_most_nodes_are_cut_off_with_it() {
+fn so_it_does_if_most_nodes_are_cut_off_with_it() {
     vouch_for_a_clone_among(3);
 }

@@ -15,18 +15,20 @@ use crate::altered::bodies;
 use crate::cluster::{Cluster, Sent, bytes, found};
 use crate::moves::has_entries;
 
-/// No approver hears of some writes, so one vouch drops them. Their keeper is down, and the restored node has yet to start.
+/// Approvers keep nothing of some writes, so one vouch drops them. Their keeper is down, and the restored node has yet to start.
 fn lose_writes(places: [usize; 3]) -> (Cluster, [ProcessId; 3]) {
     let mut cluster = Cluster::storing_missed(3, 1, 1 << 20);
     let cast @ [restored, keeper, down] = places.map(|at| cluster.voters()[at]);
     cluster.set("k", "before");
     let others = [&cluster.with_role(Role::Approver)[..], &[down]].concat();
     others.iter().for_each(|&id| cluster.crash(id));
+    cluster.has_rubber_stamps = true;
     let backup = cluster.back_up(restored);
     ["lost", "lost too", "lost as well"].into_iter().for_each(|value| cluster.set("k", value));
     cluster.run(1_500);
     [keeper, restored].into_iter().for_each(|id| cluster.lose_power(id));
     cluster.disk(restored).restore(&backup);
+    cluster.heal();
     others.iter().for_each(|&id| cluster.start(id));
     (cluster, cast)
 }

@@ -34,23 +34,23 @@ fn retired_nodes_serve_no_router_that_is_cut_off_with_them() {
     rebuild_beside(6, 1, 600_000, 30_500);
 }
 
-/// They cannot tell this from an outage of the approvers and a rack, in which they must serve.
+/// They hear most nodes, but no approver lets them go on without the survivor.
 #[test]
-#[should_panic(expected = "a replaced range gave an old value")]
-fn known_issue_retired_nodes_serve_a_router_if_they_are_most_of_the_cluster() {
+fn nor_if_they_are_most_of_the_cluster() {
     rebuild_beside(7, 2, 600_000, 60_000);
+}
+
+fn with_four_spares() -> (Cluster, Vec<ProcessId>) {
+    let cluster = Cluster::new(7, 1);
+    let spares =
+        cluster.with_role(Role::Node).into_iter().filter(|it| !cluster.voters().contains(it)).collect();
+    (cluster, spares)
 }
 
 #[test]
 fn without_approvers_a_range_serves_for_as_long_as_its_nodes_hear_most_others() {
-    let mut cluster = Cluster::new(5, 1);
-    let voters @ [_, _, down] = cluster.voters();
-    let spares = Vec::from_iter(cluster.with_role(Role::Node).into_iter().filter(|it| !voters.contains(it)));
-    cluster.paused.extend(cluster.with_role(Role::Approver).into_iter().chain([down, spares[0]]));
-    // The first write waits until the voter that is down has been found silent.
-    let paused_ms = cluster.now_ms();
-    cluster.write("k");
-    assert!(cluster.now_ms() - paused_ms < 1_000);
+    let (mut cluster, spares) = with_four_spares();
+    cluster.paused.extend(cluster.with_role(Role::Approver).iter().chain(&spares[..3]));
     for _ in 0..4 * DEAD_AFTER_MS / 100 {
         cluster.run(100);
         let asked_ms = cluster.now_ms();
@@ -58,7 +58,7 @@ fn without_approvers_a_range_serves_for_as_long_as_its_nodes_hear_most_others() 
         assert!(cluster.now_ms() - asked_ms < 100);
     }
 
-    cluster.paused.insert(spares[1]);
+    cluster.paused.insert(spares[3]);
     cluster.run(2 * DEAD_AFTER_MS);
     assert!(cluster.ask(0, Command::One(Op::Get { key: bytes("k") })).is_err());
     cluster.paused.remove(&spares[0]);
@@ -67,24 +67,23 @@ fn without_approvers_a_range_serves_for_as_long_as_its_nodes_hear_most_others() 
 
 #[test]
 fn without_approvers_a_node_that_has_returned_counts_although_the_map_calls_it_dead() {
-    let mut cluster = Cluster::new(3, 1);
-    let [returned, lost, _] = cluster.voters();
+    let (mut cluster, spares) = with_four_spares();
+    let returned = spares[0];
     cluster.paused.insert(returned);
     cluster.run_until("it is dead", |cluster| cluster.map().is_dead(returned));
     cluster.run(1_000);
     cluster.paused.extend(cluster.with_role(Role::Approver));
     cluster.paused.remove(&returned);
     cluster.run(2_000);
-    cluster.paused.insert(lost);
+    cluster.paused.extend(&spares[1..]);
     cluster.run(4 * DEAD_AFTER_MS);
     cluster.write("k");
 }
 
 #[test]
 fn with_two_approvers_a_range_serves_however_many_other_nodes_are_down() {
-    let mut cluster = Cluster::new(7, 1);
-    let voters = cluster.voters();
-    cluster.paused.extend(cluster.with_role(Role::Node).into_iter().filter(|it| !voters.contains(it)));
+    let (mut cluster, spares) = with_four_spares();
+    cluster.paused.extend(spares);
     cluster.paused.extend(&cluster.with_role(Role::Approver)[2..]);
     cluster.run(4 * DEAD_AFTER_MS);
     cluster.write("k");

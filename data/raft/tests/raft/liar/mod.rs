@@ -109,6 +109,14 @@ fn three_voters_keep_one_history_however_many_fail_beside_the_liar() {
 }
 
 #[test]
+fn so_they_do_if_deposits_leave_as_soon_as_their_entries_are_synced() {
+    let first = EAGER_SEEDS + TOGETHER_SEEDS;
+    for (cast, count) in [(Cast::Three, 5_000), (Cast::Move, 2_000)] {
+        assert!(run(cast, first..first + count).len() as u64 <= count / 100);
+    }
+}
+
+#[test]
 fn five_voters_keep_one_history_however_many_fail_beside_the_liar() {
     let stuck = run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
     assert!(stuck.len() <= 7, "more ranges stay stopped than were known to: {stuck:#?}");
@@ -138,6 +146,15 @@ fn a_copy_that_restarts_gives_up_nothing_that_it_or_its_peer_has_passed() {
     let other_history = [103_038, 8_589_994_928, 8_590_014_905, 8_590_031_519];
     let [early_word, unsynced_credit, same_position] = [8_589_958_347, 8_589_993_527, 8_590_009_212];
     for seed in other_history.into_iter().chain([early_word, unsynced_credit, same_position]) {
+        let outcome = outcome(Cast::Three, seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "seed {seed}: {outcome:?}");
+    }
+}
+
+/// One had answered in a term that its crash then took, and the other had asked for a note of such an entry.
+#[test]
+fn what_a_copy_says_before_its_sync_hides_none_of_its_next_starts_deposits() {
+    for seed in [8_721_037_392, 8_721_179_522] {
         let outcome = outcome(Cast::Three, seed, &range::plan(seed), false);
         assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "seed {seed}: {outcome:?}");
     }

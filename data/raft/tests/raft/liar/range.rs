@@ -165,8 +165,9 @@ pub struct Range {
     cast: Cast,
     messages: Vec<Envelope>,
     to_liar: Vec<Envelope>,
-    /// Deposits on their way to the approvers, and those that they hold, each from one node for another.
-    parcels: Vec<([ProcessId; 2], Deposit)>,
+    /// Deposits that have yet to leave, and those that approvers hold, each from one node for another. The former say
+    /// whether they may leave before the next sync.
+    parcels: Vec<([ProcessId; 2], Deposit, bool)>,
     depot: Vec<([ProcessId; 2], Deposit)>,
     /// The longest log that an honest voter has backed.
     answered: Link,
@@ -179,6 +180,7 @@ pub struct Range {
     fail_together: bool,
     /// A deposit makes no copy sync.
     is_lazy: bool,
+    is_eager: bool,
     empties: bool,
     is_strict: bool,
     is_traced: bool,
@@ -221,9 +223,9 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     let [is_strict, empties, is_vouched, is_lazy] =
         [STRICT_SEEDS, EMPTIED_SEEDS, VOUCHED_SEEDS, LAZY_SEEDS].map(|it| seed & it != 0);
-    let seed = seed % STRICT_SEEDS;
+    let (is_eager, seed) = (seed & EAGER_SEEDS != 0, seed % STRICT_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
-    (range.empties, range.is_strict) = (empties, is_strict);
+    (range.empties, range.is_strict, range.is_eager) = (empties, is_strict, is_eager);
     range
         .copies
         .iter_mut()
@@ -299,6 +301,7 @@ impl Range {
             cast,
             fail_together: false,
             is_lazy: false,
+            is_eager: false,
             empties: false,
             is_strict: false,
             is_traced: false,
@@ -372,11 +375,13 @@ impl Range {
                 let envelope =
                     if is_kept { self.messages[which].clone() } else { self.messages.remove(which) };
                 self.deliver(envelope);
-                (0..self.copies.len()).for_each(|at| self.deposit(at));
+                (0..self.copies.len()).for_each(|at| self.deposit(at, false));
                 if !self.is_lazy {
-                    let waiting = Vec::from_iter(
-                        (0..self.copies.len()).filter(|&at| !self.copies[at].receipts.is_empty()),
-                    );
+                    let waits = |&at: &usize| {
+                        let me = self.raft(at).me().node;
+                        !self.copies[at].receipts.is_empty() || self.parcels.iter().any(|it| it.0[0] == me)
+                    };
+                    let waiting = Vec::from_iter((0..self.copies.len()).filter(waits));
                     waiting.into_iter().for_each(|at| self.sync(at));
                 }
             }
@@ -432,9 +437,11 @@ impl Range {
         }
     }
 
-    fn deposit(&mut self, at: usize) {
+    /// A deposit leaves only once its entries are on the node's own disk, or in the sync that puts them there.
+    fn deposit(&mut self, at: usize, is_syncing: bool) {
         let me = self.raft(at).me().node;
-        for ([_, to], deposit) in Vec::from_iter(self.parcels.extract_if(.., |it| it.0[0] == me)) {
+        let due = Vec::from_iter(self.parcels.extract_if(.., |it| it.0[0] == me && (it.2 || is_syncing)));
+        for ([_, to], deposit, _) in due {
             self.collect(at, to);
             self.trace(|| format!("{} deposits {} for {}", me.0, describe::position(deposit.link.at), to.0));
             self.depot.push(([me, to], deposit));
@@ -601,7 +608,10 @@ impl Range {
                 queue.drain(..queue.len().saturating_sub(IN_FLIGHT * self.copies.len()));
             }
             Output::Sync(term, link) => self.drive(at, |raft, env, out| raft.synced(term, link, env, out)),
-            Output::Deposit(node, deposit) => self.parcels.push(([from.node, node], *deposit)),
+            Output::Deposit(node, deposit) => {
+                let may_leave = self.is_eager && self.raft(at).has_saved_all_of(&deposit);
+                self.parcels.push(([from.node, node], *deposit, may_leave))
+            }
             Output::FetchImage(_) => self.copies[at].wants_image = true,
             Output::Shun(node) if node != self.liar.node => {
                 self.fail(format!("{} shuns {}", from.node.0, node.0))
@@ -611,7 +621,7 @@ impl Range {
     }
 
     fn sync(&mut self, at: usize) {
-        self.deposit(at);
+        self.deposit(at, true);
         let receipts = std::mem::take(&mut self.copies[at].receipts);
         self.copies[at].view.is_fenced &= !self.raft(at).is_ready();
         for (disk, waiting) in std::mem::take(&mut self.copies[at].unsynced) {
@@ -804,5 +814,7 @@ pub const TOGETHER_SEEDS: u64 = 2 << 32;
 pub const EMPTIED_SEEDS: u64 = 8 << 32;
 /// With this added, operators have vouched for the range's nodes, so that terms open in two steps.
 pub const VOUCHED_SEEDS: u64 = 16 << 32;
-/// With this added, a copy that fails by itself may have deposited entries that it has yet to sync.
+/// With this added, a copy that fails by itself syncs no sooner for having a deposit to make.
 pub const LAZY_SEEDS: u64 = 32 << 32;
+/// With this added, a deposit whose entries are on its node's disk leaves before that has synced its record of the deposit.
+pub const EAGER_SEEDS: u64 = 64 << 32;
