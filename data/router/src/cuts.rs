@@ -47,13 +47,10 @@ impl Router {
         self.searches.covers(range) || self.outages.is_failing(range)
     }
 
-    /// The node that a request for this key would go to, unless its range [lacks a leader](Self::lacks_leader).
+    /// The node that a request for this key would go to, if any of its range's is up.
     pub fn likely_leader(&self, key: &[u8]) -> Option<ProcessId> {
         let (map, is_up) = (self.chain.map(), |&node: &ProcessId| !self.links[node].down);
         let range = map.route(Route::At(key));
-        if self.searches.covers(range) || self.outages.is_failing(range) {
-            return None;
-        }
         self.leaders.guess(range).filter(is_up).or_else(|| candidates(map, range).into_iter().find(is_up))
     }
 

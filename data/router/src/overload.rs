@@ -16,14 +16,7 @@ impl Router {
     /// Whether more commands would only queue, because nodes that do much of the work have all they can take.
     /// A stuck node does none, so it does not keep commands from the others.
     pub fn is_saturated(&self) -> bool {
-        let fills = |link: &Link, size, reply_bytes| {
-            link.is_crowded(size)
-                && link[size].held_bytes + link[size].requests() * reply_bytes > self.share.of(WINDOW_BYTES)
-        };
-        // Large replies do not count: to stop reading clients' input for them would hold up everyone's.
-        let is_full = |link: &&Link| {
-            fills(link, Size::Small, 2 * link.usual_reply_bytes) || fills(link, Size::Large, 0)
-        };
+        let is_full = |link: &&Link| link.holds_over(self.share.of(WINDOW_BYTES));
         let full = self.backlog.iter().map(|&node| &self.links[node]).filter(is_full);
         full.map(|link| link.recent_replies).reduce(|a, b| a + b).is_some_and(|replies| {
             let all: u64 = self.links.nodes().map(|node| self.links[node].recent_replies).sum();
@@ -55,6 +48,20 @@ impl Router {
 }
 
 impl Link {
+    #[inline]
+    pub fn is_pressed(&self) -> bool {
+        self.holds_over(self.share.of(WINDOW_BYTES) / 2)
+    }
+
+    /// Large replies do not count: to stop reading clients' input for them would hold up everyone's.
+    #[inline]
+    fn holds_over(&self, bytes: usize) -> bool {
+        let fills = |size, reply_bytes| {
+            self.is_crowded(size) && self[size].held_bytes + self[size].requests() * reply_bytes > bytes
+        };
+        fills(Size::Small, 2 * self.usual_reply_bytes) || fills(Size::Large, 0)
+    }
+
     /// Whether a request has waited long enough in a crowd. A write in doubt never has, since it may be about to be answered.
     pub fn sheds(&self, pending: &Pending, now_ms: Millis) -> bool {
         self.is_crowded(pending.size)

@@ -20,7 +20,8 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
-use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_FIRST_LOCK_MS};
+use crate::jams;
+use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_FIRST_LOCK_MS, SLOWEST_LOCKING_MS};
 use crate::plan::step;
 
 /// What a request is for.
@@ -166,12 +167,27 @@ impl Attempt {
         self.call.iter().filter(|_| self.stage != Stage::Probing).flat_map(|call| call.plan.tags())
     }
 
+    /// Its call and when its round began, while it may hold locks.
+    pub fn round(&self) -> Option<(&Call, Millis)> {
+        let call = self.call.as_deref().filter(|_| self.stage != Stage::Probing)?;
+        Some((call, self.round_ms))
+    }
+
+    /// Those that have yet to answer in its round.
+    pub fn awaited_tags(&self) -> impl Iterator<Item = &Bytes> {
+        let locking = self.asked.iter().filter(|(_, has_answered)| !has_answered).map(|(tag, _)| tag);
+        locking.chain((self.stage == Stage::Deciding).then_some(&self.home))
+    }
+
     pub fn has_call(&self) -> bool {
         self.call.is_some()
     }
 
     pub fn is_slow(&self, now_ms: Millis) -> bool {
-        let Some(call) = self.call.as_ref().filter(|call| now_ms >= self.round_ms + call.slow_ms()) else {
+        // The next head of such a line would only join the crowd that this one waits for.
+        let is_in_jam = self.line.is_some_and(jams::is_shared);
+        let slow_ms = |call: &Call| if is_in_jam { SLOWEST_LOCKING_MS } else { call.slow_ms() };
+        let Some(call) = self.call.as_ref().filter(|call| now_ms >= self.round_ms + slow_ms(call)) else {
             return false;
         };
         // Commands join a line for any key that its head had before it was divided, so some may not need the one that is stuck.
@@ -191,9 +207,7 @@ impl Attempt {
         };
         let slow: Vec<_> = match self.stage {
             Stage::Probing => call.plan.tags().filter(|tag| is_doubted(tag)).cloned().collect(),
-            Stage::Locking(_) => {
-                self.asked.iter().filter(|(_, has_answered)| !has_answered).map(|it| it.0.clone()).collect()
-            }
+            Stage::Locking(_) => self.awaited_tags().cloned().collect(),
             _ => return,
         };
         let (laggards, is_down) = (call.needs_alone(&slow), slow.iter().any(|tag| is_doubted(tag)));

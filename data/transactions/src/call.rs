@@ -130,6 +130,10 @@ impl Call {
         keys.map(|want| FixedState::default().hash_one(&want.key))
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.plan.ops().iter().flat_map(Op::keys)
+    }
+
     /// How many tags it adds to these, how many keys and ids it names, and what it counts for against the limit on bytes.
     pub fn size<'a>(&'a self, tags: &mut BTreeSet<&'a Bytes>) -> [usize; 3] {
         let sum = |of: fn(&Op) -> usize| self.plan.ops().iter().map(of).sum();

@@ -4,7 +4,7 @@
 //! more work. One that waits here costs the cluster nothing, and neither does its refusal.
 //!
 //! Each node has two *lanes*, since reads need no disk. A lane has a [`Window`] of steps, and a queue of the commands that found it
-//! full. So a slow node holds up only the commands that need it. A range that is down has no lane: its commands only probe it, and
+//! full. So a slow node holds up only the commands that need it. Writes that need a range which is down only probe it, and
 //! come here once it has answered. No step of a command that has begun ever waits here.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,8 +53,12 @@ pub enum Kind {
     Planned,
 }
 
+/// Reads do not probe, so those of a range that is down would fill the lane of a node that is not.
 fn lane_of(ranges: &impl Ranges, key: &[u8], kind: Kind) -> Option<usize> {
-    ranges.leader_of(key).map(|node| 2 * usize::from(node.0) + usize::from(kind == Kind::Read))
+    ranges
+        .leader_of(key)
+        .filter(|_| kind != Kind::Read || !ranges.is_doubted(key))
+        .map(|node| 2 * usize::from(node.0) + usize::from(kind == Kind::Read))
 }
 
 /// What the gate must be given back with a request's result.
@@ -75,7 +79,6 @@ struct Lane {
     window: Window,
     /// By the order in which they came to the gate.
     queue: BTreeMap<u64, Waiter>,
-    waits: Waits,
     /// It lets one through at each review, even if it is full. That one's answer shows whether the node itself is slow.
     owes_one: bool,
 }
@@ -112,7 +115,6 @@ impl Gate {
                 continue;
             };
             let (arrival, waiter) = first.remove_entry();
-            lane.waits.note_served(1);
             let is_full = |&it: &usize| it != at && self.lanes.get(it).is_some_and(|it| it.window.is_full());
             match waiter.work.lane(ranges, is_full).filter(|_| waiter.queues < MOST_QUEUES) {
                 Some(next) => {
@@ -128,11 +130,10 @@ impl Gate {
     }
 
     /// Takes out those that have waited too long.
-    pub fn review(&mut self, now_ms: Millis) -> Vec<Work> {
+    pub fn review(&mut self, waits: &mut Waits, now_ms: Millis) -> Vec<Work> {
         let mut refused = Vec::new();
-        for (at, Lane { window, queue, waits, owes_one }) in self.lanes.iter_mut().enumerate() {
-            window.review();
-            waits.review();
+        for (at, Lane { window, queue, owes_one }) in self.lanes.iter_mut().enumerate() {
+            window.review(now_ms);
             while let Some(first) = queue.first_entry()
                 && waits.refuses(&first.get().work.clients()[0], first.get().since_ms, now_ms)
             {
@@ -151,6 +152,18 @@ impl Gate {
         let taken = Vec::from_iter(taken.map(|(_, waiter)| waiter.work));
         self.waiting -= taken.len();
         taken
+    }
+
+    /// When the latest write was sent that this tag's node has answered.
+    pub fn answered_through_ms(&self, ranges: &impl Ranges, tag: &[u8]) -> Millis {
+        let lane = lane_of(ranges, tag, Kind::Write).and_then(|at| self.lanes.get(at));
+        lane.map_or(0, |lane| lane.window.answered_through_ms)
+    }
+
+    /// How many tags one transaction can lock, and have its answers in good time.
+    pub fn room(&self) -> usize {
+        let used = self.lanes.iter().step_by(2).filter(|lane| lane.window.base_ms().is_some());
+        used.map(|lane| lane.window.size()).reduce(|sum, size| sum + size).unwrap_or(usize::MAX)
     }
 
     /// Keeps room for a step that an attempt will send to this tag.

@@ -14,6 +14,7 @@
 //!
 //! - `plan` divides a command into steps, and `heat` chooses its home.
 //! - `gate` holds a command back until its nodes' `window`s have room, or until `waits` has it refused.
+//! - `jams` gathers the commands whose keys are fought over, and `echoes` spares it needless recoveries.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
 //! - `decisions` puts several attempts' commits in one entry, and `doubts` keeps those whose fate is unknown.
 //! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
@@ -23,8 +24,10 @@ mod attempt;
 mod call;
 mod decisions;
 mod doubts;
+mod echoes;
 mod gate;
 mod heat;
+mod jams;
 mod limits;
 mod lines;
 mod parts;
@@ -47,13 +50,16 @@ use attempt::{Agenda, Attempt, Next, Purpose};
 use call::{Call, Client};
 use decisions::Decisions;
 use doubts::Doubts;
+use echoes::Echoes;
 use gate::{Gate, Kind, Sent, Work};
 use heat::Heat;
+use jams::Jams;
 use limits::*;
 use lines::Lines;
 pub use plan::is_across;
 use points::Points;
 use reading::{Progress, Reading};
+use waits::Waits;
 
 /// What a driver needs of its router.
 pub trait Ranges {
@@ -63,7 +69,7 @@ pub trait Ranges {
     /// Whether the range that holds this key seems to have no leader.
     fn is_doubted(&self, key: &[u8]) -> bool;
 
-    /// The node that a request for this key would go to, unless its range is doubted.
+    /// The node that a request for this key would go to.
     fn leader_of(&self, key: &[u8]) -> Option<ProcessId>;
 
     /// Where the router's map puts a key. It may be out of date.
@@ -132,8 +138,11 @@ pub struct Driver {
     recovering: BTreeMap<(Name, Bytes), usize>,
     gate: Gate,
     lines: Lines,
+    jams: Jams,
+    waits: Waits,
     decisions: Decisions,
     doubts: Doubts,
+    echoes: Echoes,
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
     due: VecDeque<(Box<Call>, Option<u64>)>,
     /// Those that are due at the next review.
@@ -252,7 +261,11 @@ impl Driver {
 
     /// For a transaction that a leader has had for long.
     pub fn handle_old(&mut self, ranges: &mut impl Ranges, now: Now, hint: Hint) {
-        if self.driven.get(&hint.name).is_none_or(|&place| self.attempts[place].has_failed) {
+        let is_left = match self.driven.get(&hint.name) {
+            Some(&place) => self.attempts[place].has_failed,
+            None => hint.name.driver != self.id || !self.echoes.is_echo(hint.name.number, now.steady_ms),
+        };
+        if is_left {
             self.recover(ranges, now, hint);
         }
     }
@@ -295,7 +308,7 @@ impl Driver {
 
     /// The next command's result, and its tag.
     pub fn poll_done(&mut self) -> Option<(u64, Result<EncodedReply, Failure>)> {
-        self.done.pop_front()
+        self.done.pop_front().inspect(|(_, result)| self.waits.note_result(result.is_ok()))
     }
 
     /// Whether it has nothing to wait for, to send or to hand out.
@@ -373,6 +386,7 @@ impl Driver {
         };
         // One that needs a range which is down would hold up the others.
         let line = call.line().filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
+        let line = line.map(|own| self.jams.line(&call).unwrap_or(own));
         let first = if let Some(line) = line { self.lines.join(line, call) } else { Some(call) };
         self.due.extend(first.map(|call| (call, line)));
     }
@@ -451,7 +465,12 @@ impl Driver {
         self.reviewed_ms = now.steady_ms;
         self.points.drop_old(now.steady_ms);
         self.doubts.review();
-        let (at_gate, in_lines) = (self.gate.review(now.steady_ms), self.lines.review(now.steady_ms));
+        let attempts = self.attempts.iter().map(|(_, attempt)| attempt);
+        self.jams.review(attempts, |tag| self.gate.answered_through_ms(ranges, tag), now.steady_ms);
+        self.echoes.review(now.steady_ms);
+        self.waits.review();
+        let at_gate = self.gate.review(&mut self.waits, now.steady_ms);
+        let in_lines = self.lines.review(&mut self.waits, now.steady_ms);
         self.shed(at_gate, in_lines);
         std::mem::take(&mut self.unfinished).into_iter().for_each(|it| self.send_finish(ranges, now, it));
         self.due.append(&mut self.paused);
@@ -566,7 +585,9 @@ impl Driver {
             self.counters.retries += 1;
             self.last_number = self.last_number.max(floor.saturating_sub(1));
             self.due.push_back((call, line));
-        } else if let Some(call) = line.and_then(|line| self.lines.advance(line, &self.heat, now.steady_ms)) {
+        } else if let Some(call) =
+            line.and_then(|line| self.lines.advance(line, &self.heat, &self.gate, now.steady_ms))
+        {
             self.due.push_back((call, line));
         }
         self.due.extend(apart.map(|call| (call, None)));

@@ -6,19 +6,25 @@ use countersign_types::Millis;
 pub const MAX_TRANSACTIONS: usize = 1 << 16;
 /// Hints come again, so any beyond this are dropped. A node that lies can then take no more of the router than this.
 pub const MAX_RECOVERIES: usize = 1 << 12;
+/// A hint is taken for an [echo](crate::echoes) for this long after the first of its kind, and so many are remembered for so long.
+pub const ECHO_MS: Millis = 400;
+pub const MAX_ECHOES: usize = 1 << 16;
+pub const ECHO_KEPT_MS: Millis = 10_000;
 /// How long a step that no client waits for is retried. After that a leader's hint starts it again.
 pub const CLEARING_PATIENCE_MS: Millis = 3_500;
 /// A `Finish` is sent this many times in all, each at the review after the last has failed.
 pub const FINISH_TRIES: u8 = 3;
 
 /// A node's [window](crate::window) aims to keep steps queuing for this much beyond one more of its round trips. That is enough for
-/// full batches, and well short of [`SLOW_LOCKING_MS`].
-pub const QUEUED_MS: Millis = 40;
+/// full batches. Locks are held while steps queue, so at 40 ms busy customers made a third fewer payments.
+pub const QUEUED_MS: Millis = 20;
 /// The steps that a node may have before anything is known of it, and however slow it is. Hundreds of drivers may each have the least.
-pub const FIRST_WINDOW: f32 = 256.0;
-pub const LEAST_WINDOW: f32 = 16.0;
+pub const FIRST_WINDOW: f32 = 128.0;
+pub const LEAST_WINDOW: f32 = 8.0;
+/// A node that owes this many answers, one of them for twice the target, gets no more whatever its window.
+pub const STALLED_STEPS: u32 = 32;
 /// Each round trip adds this many steps, which evens out the windows of the drivers that share a node.
-pub const WINDOW_GAIN: f32 = 4.0;
+pub const WINDOW_GAIN: f32 = 2.0;
 /// The base is measured afresh after this long, or so many times the target if that is more.
 pub const LEAST_PERIOD_MS: Millis = 512;
 pub const TARGETS_PER_PERIOD: Millis = 8;
@@ -32,8 +38,8 @@ pub const WAITING_PARTS: f32 = 2.0 / 7.0;
 pub const FORSAKEN_MS: Millis = 200;
 /// Refusals are quickest when this many times as much is offered as is served.
 pub const BRISK_OVERLOAD: f32 = 3.0;
-/// What is left of those counts after each review. They halve in about 300 ms.
-pub const WAITS_FADE: f32 = 0.955;
+/// What is left of those counts after each review. They halve in about 700 ms.
+pub const WAITS_FADE: f32 = 0.98;
 
 /// A `Decide` that has less than one of this many parts of its command's time left is not sent. Its client then learns
 /// that nothing was written, which is more use than an unknown outcome.
@@ -52,6 +58,11 @@ pub const SLOW_FIRST_LOCK_MS: Millis = 1_000;
 /// A pipeline's batch that has waited this long for a few of its locks is handed back, since most of its commands need none
 /// of those.
 pub const SLOW_BATCH_MS: Millis = 300;
+/// An attempt's keys are [jammed](crate::jams) once its step has been passed by one that was sent this much later, and that tag
+/// is stuck after the second time. Both count as such for the third, which spans several heads of their line.
+pub const JAMMED_AFTER_MS: Millis = 60;
+pub const STUCK_AFTER_MS: Millis = 450;
+pub const JAM_LASTS_MS: Millis = 600;
 /// How often the driver looks for those.
 pub const REVIEW_MS: Millis = 20;
 /// The most tags, keys and bytes of commands that run together. That is some 1,000 payments, which hold up their home's node

@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use countersign_types::Millis;
 
 use crate::call::{Call, Client};
+use crate::gate::Gate;
 use crate::heat::Heat;
+use crate::jams;
 use crate::limits::{CROWDED_TAGS, JOINING_TAGS, TOGETHER};
 use crate::waits::Waits;
 
@@ -26,7 +28,6 @@ struct Line {
     claims: Vec<u64>,
     /// Its head has had no room for all who waited. Only then is any refused, since a head may be slow for reasons of its own.
     is_overloaded: bool,
-    waits: Waits,
 }
 
 #[derive(Default)]
@@ -43,7 +44,7 @@ impl Lines {
     /// Returns the call if it is now at the head of its `own` line.
     pub fn join(&mut self, own: u64, call: Box<Call>) -> Option<Box<Call>> {
         let met = call.claims(JOINING_TAGS).filter_map(|claim| self.claimed.get(&claim).copied());
-        let widest = met.max_by_key(|line| self.lines[line].claims.len());
+        let widest = met.max_by_key(|line| self.lines[line].claims.len()).filter(|_| !jams::is_shared(own));
         let Some(line) = self.lines.get_mut(&widest.unwrap_or(own)) else {
             return Some(self.lead(own, call));
         };
@@ -54,8 +55,8 @@ impl Lines {
     }
 
     /// The attempt at the head has left. Returns the call that takes its place.
-    pub fn advance(&mut self, line: u64, heat: &Heat, now_ms: Millis) -> Option<Box<Call>> {
-        let Line { calls, claims, is_overloaded, waits } = self.lines.get_mut(&line)?;
+    pub fn advance(&mut self, line: u64, heat: &Heat, gate: &Gate, now_ms: Millis) -> Option<Box<Call>> {
+        let Line { calls, claims, is_overloaded } = self.lines.get_mut(&line)?;
         for claim in claims.drain(..) {
             if self.claimed.get(&claim) == Some(&line) {
                 self.claimed.remove(&claim);
@@ -66,6 +67,7 @@ impl Lines {
             return None;
         };
         let mut room = TOGETHER;
+        room[0] = room[0].min(gate.room());
         let fits = |size: &[usize; 3]| {
             room.iter_mut()
                 .zip(size)
@@ -79,7 +81,6 @@ impl Lines {
         calls.range(..count).for_each(|call| _ = self.callers.remove(&call.clients[0].tag));
         self.waiting -= count;
         *is_overloaded = count < calls.len();
-        waits.note_served(count);
         let next = match count {
             1 => calls.pop_front()?,
             _ => Call::of(calls.drain(..count).flat_map(|it| it.into_members()).collect(), &home, heat),
@@ -88,10 +89,9 @@ impl Lines {
     }
 
     /// Takes out those that have waited too long.
-    pub fn review(&mut self, now_ms: Millis) -> Vec<Call> {
+    pub fn review(&mut self, waits: &mut Waits, now_ms: Millis) -> Vec<Call> {
         let mut refused = Vec::new();
-        for Line { calls, is_overloaded, waits, .. } in self.lines.values_mut() {
-            waits.review();
+        for Line { calls, is_overloaded, .. } in self.lines.values_mut() {
             let mut is_overdue = |call: &mut Box<Call>| {
                 *is_overloaded && waits.refuses(&call.clients[0], call.clients[0].submitted_ms(), now_ms)
             };

@@ -18,8 +18,8 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub fn note_served(&mut self, count: usize) {
-        self.served += count as f32;
+    pub fn note_result(&mut self, is_served: bool) {
+        self.served += f32::from(is_served);
     }
 
     /// For the first of a queue, which joined it at `since_ms`. It counts as refused if the answer is yes.

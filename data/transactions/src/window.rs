@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use countersign_types::{Millis, Now};
 
 use crate::limits::{
-    DRAINED_BASE_MS, FIRST_WINDOW, LEAST_PERIOD_MS, LEAST_WINDOW, QUEUED_MS, TARGETS_PER_PERIOD, WINDOW_GAIN,
+    DRAINED_BASE_MS, FIRST_WINDOW, LEAST_PERIOD_MS, LEAST_WINDOW, QUEUED_MS, STALLED_STEPS,
+    TARGETS_PER_PERIOD, WINDOW_GAIN,
 };
 
 pub struct Window {
@@ -19,6 +20,10 @@ pub struct Window {
     unanswered: u32,
     /// Steps that attempts under way will send here once they have their earlier locks. It fades, since some never do.
     expected: u32,
+    /// The window shrinks only as answers come, so this stops a queue from growing before they do.
+    is_stalled: bool,
+    /// When the latest of the answered steps was sent.
+    pub answered_through_ms: Millis,
     base_ms: Option<Millis>,
     period: Period,
 }
@@ -29,18 +34,39 @@ struct Period {
     start_ms: Millis,
     quickest_ms: Option<Millis>,
     most_used: u32,
+    /// The steps that took most of the target, less those that did not.
+    late: i64,
+    /// Most of the last period's were late.
+    drains: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        let (sent, unanswered, expected, base_ms, period) = Default::default();
-        Self { size: FIRST_WINDOW, sent, unanswered, expected, base_ms, period }
+        let (sent, unanswered, expected, is_stalled, base_ms, period) = Default::default();
+        Self {
+            size: FIRST_WINDOW,
+            sent,
+            unanswered,
+            expected,
+            is_stalled,
+            answered_through_ms: 0,
+            base_ms,
+            period,
+        }
     }
 }
 
 impl Window {
     pub fn is_full(&self) -> bool {
-        (self.unanswered + self.expected) as f32 >= self.size
+        self.is_stalled || (self.unanswered + self.expected) as f32 >= self.size
+    }
+
+    pub fn base_ms(&self) -> Option<Millis> {
+        self.base_ms
+    }
+
+    pub fn size(&self) -> usize {
+        self.size as usize
     }
 
     pub fn expect(&mut self, steps: u32) {
@@ -68,11 +94,13 @@ impl Window {
             self.resize(steps as f32 * (change + WINDOW_GAIN / self.size));
         }
         self.remove(steps, sent_ms);
+        self.answered_through_ms = self.answered_through_ms.max(sent_ms);
         // Far older steps wait for a lock, or for a range that is down, and not for this node.
         let target_ms = self.target_ms();
         while let Some((_, count)) = self.sent.pop_front_if(|(older_ms, _)| *older_ms + target_ms < sent_ms) {
             self.unanswered -= count;
         }
+        self.check_stall(now.steady_ms);
     }
 
     /// A refusal may come at once, so its room stays taken for a while.
@@ -81,8 +109,16 @@ impl Window {
         self.expect(steps);
     }
 
-    pub fn review(&mut self) {
+    pub fn review(&mut self, now_ms: Millis) {
         self.expected /= 2;
+        self.check_stall(now_ms);
+    }
+
+    fn check_stall(&mut self, now_ms: Millis) {
+        let is_late = |&(sent_ms, _): &(Millis, u32)| sent_ms + 2 * self.target_ms() < now_ms;
+        self.is_stalled = self.unanswered >= STALLED_STEPS
+            && self.base_ms.is_some()
+            && self.sent.front().is_some_and(is_late);
     }
 
     /// Twice the base keeps a node busy however far away it is.
@@ -90,10 +126,10 @@ impl Window {
         2 * self.base_ms.unwrap_or(0) + QUEUED_MS
     }
 
-    /// A queue that never emptied would pass for the base, and grow with it. So each period begins by draining it.
+    /// A queue that never emptied would pass for the base, and grow with it. So the next period begins by draining it.
     fn aim_ms(&self, unix_ms: Millis) -> Millis {
         let target_ms = self.target_ms();
-        let drains = self.base_ms > Some(DRAINED_BASE_MS) && unix_ms < self.period.start_ms + 2 * target_ms;
+        let drains = self.period.drains && unix_ms < self.period.start_ms + 2 * target_ms;
         if drains { target_ms / 4 } else { target_ms }
     }
 
@@ -101,10 +137,17 @@ impl Window {
         let length_ms = (TARGETS_PER_PERIOD * self.target_ms()).next_power_of_two().max(LEAST_PERIOD_MS);
         if unix_ms.wrapping_sub(self.period.start_ms) >= length_ms {
             let start_ms = unix_ms - unix_ms % length_ms;
-            let next = Period { start_ms, quickest_ms: None, most_used: self.unanswered };
+            let next = Period {
+                start_ms,
+                late: 0,
+                drains: self.period.late > 0 && self.base_ms > Some(DRAINED_BASE_MS),
+                quickest_ms: None,
+                most_used: self.unanswered,
+            };
             (self.base_ms, self.size) = (self.period.quickest_ms, self.size.min(self.most_useful()));
             self.period = next;
         }
+        self.period.late += if 4 * took_ms > 3 * self.target_ms() { 1 } else { -1 };
         for least in [&mut self.base_ms, &mut self.period.quickest_ms] {
             *least = Some(least.map_or(took_ms, |it| it.min(took_ms)));
         }

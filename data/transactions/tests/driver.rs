@@ -174,6 +174,56 @@ fn a_driver_clears_away_the_lock_that_its_own_unfinished_attempt_has_left() {
 }
 
 #[test]
+fn a_finish_that_fails_is_sent_again_but_not_for_ever() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "z"]);
+    rig.grant();
+    rig.answer(NOW, Told::Decided { values: vec![Value::Ok], read: Some(Vec::new()) });
+    let mut sent = Vec::new();
+    for steady_ms in (0..1_000).step_by(20) {
+        for (request, step) in std::mem::take(&mut rig.asked.0) {
+            sent.push(step);
+            rig.driver.absorb(&mut rig.asked, NOW, request, Err(Failure::Unavailable));
+        }
+        rig.driver.advance(&mut rig.asked, Now { steady_ms, ..NOW });
+    }
+    assert!(matches!(sent[0].ask, Ask::Finish(_)));
+    assert_eq!(sent, vec![sent[0].clone(); 3]);
+    assert!(rig.driver.poll_done().is_some_and(|(_, result)| result.is_ok()) && rig.driver.is_idle());
+}
+
+#[test]
+fn a_hint_of_a_transaction_that_has_just_ended_is_heeded_only_if_it_comes_again() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "z"]);
+    let [TagStep { tag, ask: Ask::Lock(lock) }] = &rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch))[..]
+    else {
+        panic!()
+    };
+    let hint = Hint { name: lock.name, home: lock.home.clone(), tag: Some(tag.clone()) };
+    rig.driver.handle_old(&mut rig.asked, NOW, hint.clone());
+    assert!(rig.asked.0.is_empty());
+    rig.driver.handle_old(&mut rig.asked, Now { steady_ms: 500, ..NOW }, hint);
+    assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Find { .. }, .. })]));
+}
+
+#[test]
+fn a_command_whose_caller_hangs_up_before_it_begins_takes_no_lock() {
+    let (mut rig, later) = (Rig::default(), Now { steady_ms: 300, ..NOW });
+    (0..2).for_each(|_| rig.set(&["a", "z"]));
+    (0..1_000).for_each(|at| rig.set(&[&format!("b{at}"), "z"]));
+    let begun = rig.asked.0.len();
+    assert!(begun < 200 && rig.driver.waiting() == 1_002 - begun);
+    rig.driver.forsake(later, |_| false);
+    assert_eq!(rig.driver.poll_done(), None);
+    rig.driver.forsake(later, |_| true);
+    let results = Vec::from_iter(std::iter::from_fn(|| rig.driver.poll_done()));
+    assert_eq!(results, vec![(0, Err(Failure::Overloaded)); 1_002 - begun]);
+    assert_eq!(rig.answer(later, Told::Refused(Fault::ReadsTooMuch)).len(), begun);
+    assert!(rig.asked.0.is_empty());
+}
+
+#[test]
 fn wide_commands_that_share_any_key_with_one_under_way_wait_and_then_run_together() {
     let mut rig = Rig::default();
     rig.set(&["a", "b", "c", "x"]);

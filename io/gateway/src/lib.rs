@@ -18,6 +18,7 @@
 //! | `tls`, [`users`] | The certificate's files, and the users file |
 
 mod admission;
+mod bystanders;
 mod config;
 mod connection;
 mod gateway;

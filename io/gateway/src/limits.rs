@@ -63,6 +63,8 @@ pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 pub(crate) const LEAST_REFUSED_BYTES: usize = 8 << 10;
 /// Some commands cost a thousand times more than others of their length, so each kind of reading also stops by the clock.
 pub(crate) const READING_TIME_PER_TURN: Duration = Duration::from_millis(50);
+/// The same while [bystanders](crate::bystanders) are being served. Turns follow at once while input waits.
+pub(crate) const BRISK_READING_TIME: Duration = Duration::from_micros(300);
 /// What commands with many keys get of each turn to give the access log their lines.
 pub(crate) const LOGGING_TIME_PER_TURN: Duration = Duration::from_millis(5);
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;
@@ -77,6 +79,10 @@ pub(crate) const MIN_QUEUE_WAIT_MS: Millis = 40;
 pub(crate) const HALF_LIFE_MS: Millis = 200;
 /// The same for each connection. It is long, or one that floods would seem light after its wait in the queue.
 pub(crate) const SHARE_HALF_LIFE_MS: Millis = 2 * MAX_QUEUE_WAIT_MS;
+/// A connection that has pressed on a busy node is no bystander for this long, which outlasts its wait in the queue.
+pub(crate) const PRESSED_LATELY_MS: Millis = 2 * MAX_QUEUE_WAIT_MS;
+/// A full node has room for a moment after each of its answers, so it counts as full for this long.
+pub(crate) const FULL_LATELY_MS: Millis = 500;
 
 /// What all clients without a login may hold together. Past it, the one that has waited longest is closed.
 pub(crate) const MAX_ANONYMOUS_BYTES: usize = 64 << 20;

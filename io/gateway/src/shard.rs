@@ -19,6 +19,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 
 use crate::admission::{AdmissionQueue, Waiter};
+use crate::bystanders::Bystanders;
 use crate::connection::{Connection, say_full};
 use crate::gauges::{Counts, Gauges};
 use crate::hellos::Hellos;
@@ -53,6 +54,7 @@ pub struct Shard {
     pub service: Service,
     slots: Slots,
     admission: AdmissionQueue,
+    bystanders: Bystanders,
     /// Whether this turn began with input that had to wait.
     is_contended: bool,
     /// The slots without a login that have input. Those whose handshake has begun need little more, so they do not wait
@@ -86,6 +88,7 @@ impl Shard {
             service,
             slots,
             admission,
+            bystanders: Bystanders::default(),
             is_contended: false,
             hellos,
             logins,
@@ -271,17 +274,21 @@ impl Shard {
         });
     }
 
-    /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same tag.
+    /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same tag. `submit` says
+    /// whether it has [pressed](crate::bystanders) on a busy node.
     pub fn take_input(
         &mut self,
         now_ms: Millis,
         is_saturated: bool,
-        submit: &mut impl FnMut(u64, EncodedCommand),
+        submit: &mut impl FnMut(u64, EncodedCommand) -> bool,
     ) {
         self.unblocked.clear();
         self.hurry(now_ms);
         self.log_more();
         self.release_logged();
+        if is_saturated {
+            self.bystanders.note_full(now_ms);
+        }
         self.is_contended = is_saturated || !self.admission.is_empty();
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
         let until = self.is_contended.then(|| Instant::now() + READING_TIME_PER_TURN);
@@ -298,7 +305,7 @@ impl Shard {
     }
 
     /// The same for the commands that were only waiting for the results that have come since.
-    pub fn take_unblocked(&mut self, submit: &mut impl FnMut(u64, EncodedCommand)) {
+    pub fn take_unblocked(&mut self, submit: &mut impl FnMut(u64, EncodedCommand) -> bool) {
         while let Some(index) = self.unblocked.pop() {
             if self.slots.all.contains(index) {
                 self.gather(index, submit);
@@ -309,7 +316,7 @@ impl Shard {
     /// Ends the pipelines whose clients are about to time out, ahead of every queue. No new ones begin until that is done.
     fn hurry(&mut self, now_ms: Millis) {
         let mut until = None;
-        while !self.urgent.is_empty() && !is_over(&mut until) {
+        while !self.urgent.is_empty() && !self.is_over(&mut until) {
             let Some(index) = self.urgent.pop_front().filter(|&index| self.slots.wake(index).is_some())
             else {
                 continue;
@@ -385,7 +392,7 @@ impl Shard {
         index: usize,
         until: Option<Instant>,
         now_ms: Millis,
-        submit: &mut impl FnMut(u64, EncodedCommand),
+        submit: &mut impl FnMut(u64, EncodedCommand) -> bool,
     ) {
         // No request can have come from a client that hangs up before its handshake.
         let has_given_up = |c: &Connection| c.stream.owes_hello() && c.stream.has_hung_up();
@@ -399,7 +406,12 @@ impl Shard {
             && (may_skip || (!slot.queued && slot.connection.as_ref().is_some_and(is_idle_user)))
             && Instant::now() < until
         {
-            self.read(index, Admission::Admit, if may_skip { READ_BYTES } else { FAST_PATH_BYTES });
+            let bytes =
+                self.read(index, Admission::Admit, if may_skip { READ_BYTES } else { FAST_PATH_BYTES });
+            self.gather(index, submit);
+            if bytes > 0 && self.is_bystander(index) {
+                self.bystanders.note_served(now_ms);
+            }
         }
         if self.slots.all[index].connection.as_mut().is_some_and(|c| c.read_ahead(now_ms) > 0) {
             self.count_memory(index);
@@ -418,19 +430,31 @@ impl Shard {
         self.gather(index, submit);
     }
 
+    /// Whether a turn's time for one kind of reading is up. It begins at the first call.
+    fn is_over(&self, until: &mut Option<Instant>) -> bool {
+        let now = Instant::now();
+        now >= *until.get_or_insert(now + self.bystanders.reading_time(self.service.now_ms))
+    }
+
+    fn is_bystander(&self, index: usize) -> bool {
+        self.bystanders.include(&self.slots.all[index].pressing, self.service.now_ms)
+    }
+
     fn may_skip(&self, index: usize) -> bool {
         let user = self.slots.all[index]
             .connection
             .as_ref()
             .filter(|c| c.session.is_authenticated() && c.can_read());
-        user.is_some_and(|c| self.admission.shares.may_skip(c.session.client(&self.service), index))
+        user.is_some_and(|c| {
+            self.is_bystander(index) || self.admission.shares.may_skip(c.session.client(&self.service), index)
+        })
     }
 
     /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
     fn read_anonymous(
         &mut self,
         next: impl Fn(&mut Self) -> Option<usize>,
-        submit: &mut impl FnMut(u64, EncodedCommand),
+        submit: &mut impl FnMut(u64, EncodedCommand) -> bool,
     ) {
         let mut began = None;
         while let Some(index) = next(self) {
@@ -453,7 +477,10 @@ impl Shard {
         let part =
             (REFUSED_BYTES_PER_TURN / self.admission.len().max(1)).clamp(LEAST_REFUSED_BYTES, READ_BYTES);
         for _ in 0..VISITS_PER_TURN {
-            if bytes >= REFUSED_BYTES_PER_TURN || !self.admission.is_overdue(now_ms) || is_over(&mut until) {
+            if bytes >= REFUSED_BYTES_PER_TURN
+                || !self.admission.is_overdue(now_ms)
+                || self.is_over(&mut until)
+            {
                 break;
             }
             let Some(Waiter { slot, .. }) = self.admission.pop() else { break };
@@ -464,7 +491,7 @@ impl Shard {
             }
         }
         for slot in refused {
-            if bytes >= REFUSED_BYTES_PER_TURN || is_over(&mut until) {
+            if bytes >= REFUSED_BYTES_PER_TURN || self.is_over(&mut until) {
                 return;
             }
             bytes += self.read_all(slot, Admission::Refuse, &mut until);
@@ -474,10 +501,10 @@ impl Shard {
     /// A connection that refuses everything does so until its replies leave with no write left in its socket. So that is
     /// emptied just before they do.
     fn drain(&mut self, index: usize, until: &mut Option<Instant>) {
-        let refuses = |c: &&mut Connection| c.session.refuses_everything() && c.session.is_authenticated();
-        if let Some(connection) = self.slots.all[index].connection.as_mut().filter(refuses)
-            && !is_over(until)
-            && connection.stream.arrived_bytes().is_ok()
+        let refuses = |c: &Connection| c.session.refuses_everything() && c.session.is_authenticated();
+        if self.slots.all[index].connection.as_ref().is_some_and(refuses)
+            && !self.is_over(until)
+            && self.slots.all[index].connection.as_mut().is_some_and(|c| c.stream.arrived_bytes().is_ok())
         {
             self.read_all(index, Admission::Admit, until);
         }
@@ -491,17 +518,17 @@ impl Shard {
             && let count @ 1.. = self.read(index, admission, READ_BYTES)
         {
             bytes += count;
-            if bytes >= REFUSED_BYTES_PER_TURN || is_over(until) {
+            if bytes >= REFUSED_BYTES_PER_TURN || self.is_over(until) {
                 break;
             }
         }
         bytes
     }
 
-    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand)) {
+    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand) -> bool) {
         let (mut bytes, mut until) = (0, None);
         for _ in 0..VISITS_PER_TURN {
-            if bytes >= ADMITTED_BYTES_PER_TURN || self.admission.is_empty() || is_over(&mut until) {
+            if bytes >= ADMITTED_BYTES_PER_TURN || self.admission.is_empty() || self.is_over(&mut until) {
                 return;
             }
             let Some(Waiter { slot, .. }) = self.admission.pop_timely(now_ms) else { return };
@@ -529,6 +556,9 @@ impl Shard {
                 );
             }
         }
+        if outcome == Admission::Refuse {
+            self.slots.all[index].pressing.note_refusal(self.service.now_ms);
+        }
         self.counts.socket_reads += 1;
         self.counts.input_bytes += bytes as u64;
         self.count_memory(index);
@@ -550,13 +580,15 @@ impl Shard {
         self.service.set_buffered_bytes(self.gauges.buffered_bytes.load(Relaxed));
     }
 
-    fn gather(&mut self, index: usize, submit: &mut impl FnMut(u64, EncodedCommand)) {
+    fn gather(&mut self, index: usize, submit: &mut impl FnMut(u64, EncodedCommand) -> bool) {
         let slot = &mut self.slots.all[index];
         while let Some((ticket, command)) =
             slot.connection.as_mut().and_then(|c| c.session.poll_command(self.now_us))
         {
             slot.in_flight += 1;
-            submit(tag_of(index, ticket), command);
+            if submit(tag_of(index, ticket), command) {
+                slot.pressing.note(self.service.now_ms);
+            }
         }
     }
 
@@ -630,12 +662,6 @@ fn tag_of(index: usize, ticket: Ticket) -> u64 {
     (index as u64) << u32::BITS | u64::from(ticket.0)
 }
 
-/// Whether a turn's time for one kind of reading is up. It begins at the first call.
-fn is_over(until: &mut Option<Instant>) -> bool {
-    let now = Instant::now();
-    now >= *until.get_or_insert(now + READING_TIME_PER_TURN)
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::Write;
@@ -688,6 +714,36 @@ mod tests {
     }
 
     #[test]
+    fn a_full_node_keeps_only_the_connections_that_press_on_it_waiting() {
+        let (listener, poll) =
+            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let mut shard = Shard::new(0, Arc::new(Gauges::new(1)), service);
+        let mut clients =
+            [(); 2].map(|()| connect(&mut shard, &listener, poll.registry(), b"AUTH sesame\r\n"));
+        (0..2).for_each(|index| _ = shard.read(index, Admission::Admit, READ_BYTES));
+        let mut taken = [0; 2];
+        // Both send alike, as one user. Only the first one's commands go to the node that is full from the second round on.
+        for round in 0..5 {
+            for (index, client) in clients.iter_mut().enumerate() {
+                let stream = &mut shard.slots.all[index].connection.as_mut().unwrap().stream;
+                let (before, request) =
+                    (stream.arrived_bytes().unwrap(), format!("SET {index}{round} v\r\n"));
+                client.write_all(request.as_bytes()).unwrap();
+                while stream.arrived_bytes().unwrap() == before {}
+                shard.slots.wake(index);
+            }
+            shard.take_input(0, round > 0, &mut |tag, _| {
+                taken[(tag >> u32::BITS) as usize] += 1;
+                tag >> u32::BITS == 0
+            });
+            shard.give_output(0, usize::MAX);
+        }
+        // The first has some turns as the lighter of the two.
+        assert!(taken[0] <= 3 && taken[1] == 5, "{taken:?}");
+    }
+
+    #[test]
     fn a_result_within_a_turn_frees_the_next_command_and_leaves_in_that_turn() {
         let (listener, poll) =
             (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
@@ -700,7 +756,10 @@ mod tests {
         let (mut reads, mut writes) = (Vec::new(), 0);
         while reads.len() < 2 {
             assert!(shard.has_work(false));
-            shard.take_input(0, false, &mut |tag, _| reads.push(tag));
+            shard.take_input(0, false, &mut |tag, _| {
+                reads.push(tag);
+                false
+            });
             shard.give_output(0, usize::MAX);
         }
 
@@ -708,7 +767,10 @@ mod tests {
         shard.take_input(0, false, &mut |_, _| panic!("a write has passed a read of its key"));
         shard.give_output(0, 1);
         reads.into_iter().for_each(|tag| shard.handle_result(tag, Ok(Reply::One(Value::Ok).into())));
-        shard.take_unblocked(&mut |_, _| writes += 1);
+        shard.take_unblocked(&mut |_, _| {
+            writes += 1;
+            false
+        });
         assert_eq!((writes, shard.unwritten()), (2, 1));
 
         // The connection that had been written already has its reply in the next turn.

@@ -6,6 +6,7 @@ use countersign_resp::Closed;
 use countersign_types::Millis;
 use slab::Slab;
 
+use crate::bystanders::Pressing;
 use crate::connection::Connection;
 
 /// A slot outlives its connection until the last result is back, so none can reach another client.
@@ -19,6 +20,7 @@ pub struct Slot {
     pub listed: bool,
     /// Whether it waits to be read, in the admission queue, or among the hellos or the logins.
     pub queued: bool,
+    pub pressing: Pressing,
     /// Its place in the order of arrival.
     serial: u64,
     /// These two are as of the last [`Slots::recount`].

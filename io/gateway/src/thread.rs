@@ -13,6 +13,7 @@ use countersign_net::Network;
 use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_types::disk::DiskError;
+use countersign_types::encoded::EncodedCommand;
 use countersign_types::{Millis, Now};
 use mio::Waker;
 
@@ -97,9 +98,7 @@ impl Thread {
         self.shard.now_us = self.started.elapsed().as_micros() as u32;
         self.hand_out_results(now);
         let is_saturated = self.dispatcher.router.is_saturated();
-        self.shard.take_input(now.steady_ms, is_saturated, &mut |tag, command| {
-            self.dispatcher.submit(now, tag, command)
-        });
+        self.shard.take_input(now.steady_ms, is_saturated, &mut submitter(&mut self.dispatcher, now));
         self.finish_turn(now).is_ok()
     }
 
@@ -131,7 +130,7 @@ impl Thread {
         self.shard.note_time(now.steady_ms, self.network.events_since_ms());
         self.shard.now_us = self.started.elapsed().as_micros() as u32;
         self.hand_out_results(now);
-        self.shard.take_unblocked(&mut |tag, command| self.dispatcher.submit(now, tag, command));
+        self.shard.take_unblocked(&mut submitter(&mut self.dispatcher, now));
         now
     }
 
@@ -148,5 +147,15 @@ impl Thread {
         while let Some(command) = self.shard.service.poll_command() {
             self.dispatcher.submit(now, UNOWNED_TAG, command);
         }
+    }
+}
+
+/// What a shard gives its commands to. It says whether each has pressed on a busy node.
+#[inline]
+fn submitter(dispatcher: &mut Dispatcher, now: Now) -> impl FnMut(u64, EncodedCommand) -> bool {
+    move |tag, command| {
+        let before = dispatcher.router.counters().pressing;
+        dispatcher.submit(now, tag, command);
+        dispatcher.router.counters().pressing != before
     }
 }

@@ -51,6 +51,22 @@ fn at_ten_times_the_load_goodput_holds_and_recovery_is_prompt() {
 }
 
 #[test]
+fn a_step_that_frees_locks_passes_a_queue_that_refuses_new_work() {
+    let mut rig = Rig::new();
+    (0..20_000).for_each(|_| _ = rig.submit(set("k")));
+    let window = rig.sent().remove(0);
+    rig.wait(260);
+    let new = rig.submit(set("k"));
+    assert_eq!(rig.results(), [(new, Err(Failure::Overloaded))]);
+
+    rig.router.submit_within(rig.now, u64::MAX, set("k"), DEADLINE_MS, true);
+    rig.respond(window.to, window.requests[0].number, done(OK));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, done(OK));
+    assert_eq!(rig.results(), [(0, Ok(OK)), (u64::MAX, Ok(OK))]);
+}
+
+#[test]
 fn a_stuck_node_leaves_room_for_the_others() {
     let mut rig = Rig::new();
     let [stuck, ..] = rig.voters("k");

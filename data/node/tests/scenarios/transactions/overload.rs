@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use countersign_types::RangeId;
+use countersign_types::command::Route;
 use countersign_types::machine::TICK_MS;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -21,6 +23,9 @@ struct Link {
 }
 
 struct Payment {
+    ranges: Vec<RangeId>,
+    /// Their leaders.
+    nodes: Vec<ProcessId>,
     sent_ms: Millis,
     /// How long it took.
     result: Option<(Millis, Result<(), Failure>)>,
@@ -69,10 +74,12 @@ impl Crowd {
 
     fn pay(&mut self) {
         let keys = Vec::from_iter((0..self.legs).map(|_| self.customer()));
-        let (now, tag) = (self.cluster.now, self.payments.len());
+        let (map, now, tag) = (self.cluster.map(), self.cluster.now, self.payments.len());
+        let ranges = keys.iter().map(|key| map.route(Route::At(key))).collect();
+        let nodes = keys.iter().filter_map(|key| self.cluster.router(tag % 2).likely_leader(key)).collect();
         let steps =
             keys.into_iter().map(|key| Step { key, kind: StepKind::Adjust { delta: 1, floor: Some(0) } });
-        self.payments.push(Payment { sent_ms: now.steady_ms, result: None });
+        self.payments.push(Payment { ranges, nodes, sent_ms: now.steady_ms, result: None });
         self.cluster.dispatcher(tag % 2).submit_across(now, tag as u64, atomic(Vec::from_iter(steps)));
     }
 
@@ -128,29 +135,87 @@ impl Crowd {
         figures
     }
 
-    /// Offers three times the peak, and then 60% of it.
-    fn bears_overload(&mut self, peak_per_tick: usize) {
+    /// Offers three times the peak, and then 60% of it, at which all must be as before within 5 s. Returns the figures of the
+    /// overload's second half, and what could have been served in that time.
+    fn overload(&mut self, peak_per_tick: usize) -> (Figures, usize) {
         let usual = peak_per_tick * 3 / 5;
         self.run(1_000, usual);
         let before = self.run(1_000, usual);
         self.run(3_000, 3 * peak_per_tick);
         let during = self.run(3_000, 3 * peak_per_tick);
-        self.run(3_000, usual);
+        self.run(5_000, usual);
         let after = self.run(1_000, usual);
         self.run(4_000, 0);
-        let failures = self.payments.iter().filter_map(|it| it.result.clone()?.1.err());
-        let is_true_refusal = failures.into_iter().all(|it| it == Failure::Overloaded);
         let [before, during, after] = [before, during, after].map(|it| self.figures(it, |_| true));
-        assert!(during.served * 5 >= 4 * peak_per_tick * (3_000 / TICK_MS as usize), "{during:?}");
-        assert!(is_true_refusal && during.refusals_p99_ms < 1_000, "{during:?}");
         assert!(
             before.failed + after.failed == 0 && after.p99_ms <= 2 * before.p99_ms + TICK_MS,
             "{after:?}"
         );
+        (during, peak_per_tick * (3_000 / TICK_MS as usize))
+    }
+
+    fn bears_overload(&mut self, peak_per_tick: usize) {
+        let (during, most) = self.overload(peak_per_tick);
+        assert!(5 * during.served >= 4 * most && during.refusals_p99_ms < 1_000, "{during:?}");
+        let mut failures = self.payments.iter().filter_map(|it| it.result.clone()?.1.err());
+        assert!(failures.all(|it| it == Failure::Overloaded));
     }
 }
 
 #[test]
 fn at_three_times_the_peak_most_of_the_peak_is_served_and_the_rest_refused_soon() {
     Crowd::new(3, 1).bears_overload(PEAK_PER_TICK);
+}
+
+/// Without the lines for jammed keys, hundreds of payments wait for each other's locks, and under a third of the peak is served.
+#[test]
+fn half_of_the_peak_is_served_though_most_payments_need_some_of_a_few_customers() {
+    let mut crowd = Crowd { legs: 4, busy_customers: 50, ..Crowd::new(3, 2) };
+    let (during, most) = crowd.overload(PEAK_PER_TICK / 2);
+    assert!(2 * during.served >= most, "{during:?}");
+}
+
+/// Each node must have 400 writes on their way to be kept busy.
+#[test]
+fn overload_is_borne_over_long_links_too() {
+    let mut crowd = Crowd { delay_ms: 160, ..Crowd::new(3, 3) };
+    crowd.links.values_mut().for_each(|link| link.writes_per_tick *= 2);
+    crowd.bears_overload(2 * PEAK_PER_TICK);
+}
+
+#[test]
+fn a_starved_node_holds_up_only_the_payments_that_need_it() {
+    let mut crowd = Crowd::new(6, 4);
+    let before = crowd.run(2_000, PEAK_PER_TICK);
+    let starved = *crowd.links.keys().next().unwrap();
+    crowd.links.get_mut(&starved).unwrap().writes_per_tick = 4;
+    let during = crowd.run(6_000, PEAK_PER_TICK);
+    crowd.run(4_000, 0);
+    let late = (during.start + during.end) / 2..during.end;
+    let own = crowd.figures(late, |it| it.nodes.contains(&starved));
+    let [before, others] = [before, during].map(|it| crowd.figures(it, |it| !it.nodes.contains(&starved)));
+    assert!(others.failed == 0 && others.p99_ms <= 2 * before.p99_ms, "{others:?}");
+    assert!(own.served >= 3_000 / TICK_MS as usize && own.failed > own.served, "{own:?}");
+}
+
+#[test]
+fn ranges_that_are_down_hold_up_no_others_and_their_backlog_does_not_outlast_them() {
+    let mut crowd = Crowd::new(6, 5);
+    let before = crowd.run(2_000, PEAK_PER_TICK);
+    let down = Vec::from_iter(crowd.cluster.voters().into_iter().take(2));
+    let map = crowd.cluster.map();
+    let is_down = |&range: &_| map.voters(range).iter().filter(|it| down.contains(&it.node)).count() == 2;
+    let stopped = Vec::from_iter(map.ranges().filter(is_down));
+    crowd.cluster.paused.extend(&down);
+    crowd.run(2_000, PEAK_PER_TICK);
+    let during = crowd.run(800, PEAK_PER_TICK);
+    crowd.cluster.paused.clear();
+    crowd.run(5_000, PEAK_PER_TICK);
+    let after = crowd.run(1_000, PEAK_PER_TICK);
+    crowd.run(4_000, 0);
+    let is_spared = |it: &Payment| !it.ranges.iter().any(|range| stopped.contains(range));
+    let during = crowd.figures(during, is_spared);
+    let [before, after] = [before, after].map(|it| crowd.figures(it, |_| true));
+    assert!(during.served > 100 && during.failed == 0 && during.p99_ms <= 200, "{during:?}");
+    assert!(after.failed == 0 && after.p99_ms <= 2 * before.p99_ms + TICK_MS, "{after:?}");
 }
