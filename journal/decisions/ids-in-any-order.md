@@ -55,6 +55,17 @@ A watched `EXEC` that is aborted so gets nil, since its router cannot tell that 
 
 No round trip, entry or lasting byte. A payment has one more lookup of an id in each other tag, one more row of a lock in each of those that is locked, and one hash of its keys.
 
+`scripts/builds --loads one-bank interbank --duration 8s --keys 100000` ran the commits before and after in turn, on six nodes that shared six cores. Both were `counted` builds.
+
+| Load | Thousand payments a second, before | After | µs of user CPU for each, before | After |
+|---|---|---|---|---|
+| A customer and one bank | 16, 19, 17 | 17, 17, 16 | 130, 123, 136 | 126, 132, 141 |
+| Two customers and two banks | 9, 8, 8 | 7, 7, 7 | 304, 310, 308 | 417, 407, 405 |
+
+With one bank the cost is within the noise, since the only other tag is the home, which locks nothing. **Between banks it is a third more CPU,** far more than we had expected. We did not profile it. The likely cause is the two new locks. Payments that run together share one lock on a bank's reserve, but each needs its own on its id.
+
+A cure that we did not build: most of those locks are needless. A payment that has any key to itself already keeps out a rival with the same keys. From that step on, it could read the id and lock nothing. That takes a new mode of a want, and leaves the locks only to payments that are all `ADD`s.
+
 ## What is left
 
 - A repeat with another first tag and another set of keys runs. Nothing tells it from another payer's payment.
