@@ -208,11 +208,13 @@ pub enum Queue {
     /// A bounded piece of a walk through a range. It does not displace cached blocks.
     Walk,
     /// The same, but it may cross any number of tombstones.
+    Image,
+    /// The same, and its scans also check the parts of tables that only lookups read. On a ledger that costs as much again.
     Comparison,
 }
 
 impl Queue {
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
 }
 
 pub const OPEN_TABLES_MIN: usize = 256;

@@ -106,7 +106,7 @@ pub const fn max_reads(queue: Queue) -> usize {
         Queue::Lookup => 4096,
         Queue::Listing => 1024,
         Queue::Walk => 128,
-        Queue::Comparison => 256,
+        Queue::Image | Queue::Comparison => 256,
     }
 }
 

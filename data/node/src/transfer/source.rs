@@ -58,6 +58,7 @@ struct Contents {
     summary: Summary,
     piece_bytes: usize,
     is_thorough: bool,
+    queue: Queue,
     /// Counts against the node's limit on views, for as long as any task still reads this one.
     _slot: Arc<()>,
 }
@@ -120,7 +121,7 @@ impl Contents {
             }
             Ok(Hashed(contents, pieces, bytes, next))
         };
-        Task::new(Queue::Comparison, hash).at(&self.view)
+        Task::new(self.queue, hash).at(&self.view)
     }
 }
 
@@ -246,7 +247,9 @@ impl Source {
             let view = store
                 .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
             let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
-            let contents = Arc::new(Contents { view, summary, piece_bytes, is_thorough, _slot });
+            // A new copy takes only what scans give, and makes its own tables of that.
+            let queue = if held.is_check { Queue::Comparison } else { Queue::Image };
+            let contents = Arc::new(Contents { view, summary, piece_bytes, is_thorough, queue, _slot });
             tasks.push(contents.hash(Cursor::START));
             let (is_checked, pieces) = (copy.is_checked(), Vec::new());
             let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0 };
@@ -293,7 +296,7 @@ impl Source {
             let (piece, _) = contents.read(rows, &from, Vec::with_capacity(capacity))?;
             Ok(Box::new(Piece { nonce, number, rest, ..piece }))
         };
-        Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
+        Some(Task::new(image.contents.queue, read).at(&image.contents.view))
     }
 
     pub fn list(&mut self, asker: Seat, nonce: u64, from: Cursor, env: &Env) -> Option<Task<Listing>> {
@@ -314,7 +317,7 @@ impl Source {
                 (sessions.map(|it| it.ceilings()).unwrap_or_default(), summary.and_then(|it| it.keeping));
             Ok(Listing { nonce, from, rows, next, ceilings, resolved_below, keeping })
         };
-        Some(Task::new(Queue::Comparison, list).at(&image.contents.view))
+        Some(Task::new(image.contents.queue, list).at(&image.contents.view))
     }
 
     pub fn finish_reading(&mut self, asker: Seat, nonce: u64) {

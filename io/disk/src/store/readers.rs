@@ -43,7 +43,7 @@ fn threads_max(queue: Queue) -> usize {
         Queue::Lookup => 16,
         Queue::Listing => 8,
         Queue::Walk => 4,
-        Queue::Comparison => 2,
+        Queue::Image | Queue::Comparison => 2,
     }
 }
 
@@ -232,7 +232,7 @@ fn run(
     let tables = &match queue {
         Queue::Lookup => shared.tables.ignoring_warmth(),
         Queue::Listing => shared.tables.clone(),
-        Queue::Walk => shared.tables.uncached(),
+        Queue::Walk | Queue::Image => shared.tables.uncached(),
         Queue::Comparison => shared.tables.thorough(),
     };
     if queue != Queue::Lookup {
