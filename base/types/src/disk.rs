@@ -233,6 +233,17 @@ pub type Job = Box<dyn FnOnce(&mut dyn Rows) -> Box<dyn Any + Send> + Send>;
 #[derive(Clone, Debug)]
 pub struct Frozen(pub Arc<dyn Any + Send + Sync>);
 
+/// Rows that a job writes straight into tables, which nothing reads until they are [linked](Store::link). Until then,
+/// dropping this or a crash deletes them. Its calls wait for the disk. One that gives false has found the disk full, and
+/// then this must be dropped.
+pub trait Staged: Any + Send {
+    /// Each space's keys must ascend.
+    fn add(&mut self, space: Space, key: &[u8], value: &[u8]) -> Result<bool, DiskError>;
+
+    /// Follows the last row.
+    fn seal(&mut self) -> Result<bool, DiskError>;
+}
+
 /// A key's value or its absence, if that is at hand in memory.
 pub type AtHand<'a> = Option<Option<&'a [u8]>>;
 
@@ -302,6 +313,16 @@ pub trait Store: Rows {
     /// Writes rows whose keys ascend within `span`. It is far cheaper than a `write` for each if nothing else in
     /// the span has been written lately.
     fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]);
+
+    /// It has no rows yet. The call takes constant time.
+    fn stage(&mut self) -> Box<dyn Staged>;
+
+    /// Writes the rows that have been staged and sealed, at a cost that does not depend on how many there are. They must lie
+    /// in these spans, one for each space, in which a scan would meet neither a row nor a tombstone. None may be a lock,
+    /// and no old value may be [owed](Self::keep_old) for any.
+    ///
+    /// It may hand them back, if any of the spans has been deleted since the last checkpoint.
+    fn link(&mut self, staged: Box<dyn Staged>, spans: &[(Space, Span)]) -> Result<(), Box<dyn Staged>>;
 
     /// Deletes every key in `span`, at a cost that does not depend on how many there are. Once a checkpoint holds
     /// that, nothing is left of them for a scan to cross, and their space is freed.

@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use countersign_types::disk::{
-    AtHand, DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+    AtHand, DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Staged, Store, Usage, Visit, old_value,
 };
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
@@ -95,6 +95,19 @@ impl State {
     fn look_up(&self, spaces: &Spaces, space: Space, key: &[u8]) -> Option<Bytes> {
         let misread = self.misread.iter().find(|(row, _)| (row.0, &row.1[..]) == (space, key));
         misread.map(|(_, value)| value).or(spaces[space as usize].get(key)).cloned().flatten()
+    }
+
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
+        let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+        self.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.changes.insert((space, key.clone()), value.clone());
+        self.misread.retain(|row, _| (row.0, &row.1) != (space, &key));
+        let old = Arc::make_mut(&mut self.live[space as usize]).insert(key.clone(), value.clone()).flatten();
+        let size = &mut self.sizes[space as usize];
+        *size = size.map(|size| size.after(&key, [old.as_deref(), value.as_deref()]));
+        for (_, print) in self.prints[space as usize].iter_mut().filter(|(span, _)| span.contains(&key)) {
+            *print ^= row_print(&key, old.as_deref()) ^ row_print(&key, value.as_deref());
+        }
     }
 
     pub fn pending(&self) -> bool {
@@ -224,6 +237,29 @@ impl Rows for Held<'_> {
     }
 }
 
+struct StagedRows {
+    disk: MemoryDisk,
+    rows: Vec<(Space, Bytes, Bytes)>,
+    is_sealed: bool,
+}
+
+impl Staged for StagedRows {
+    fn add(&mut self, space: Space, key: &[u8], value: &[u8]) -> Result<bool, DiskError> {
+        let last = self.rows.last().filter(|(of, ..)| *of == space);
+        assert!(
+            last.is_none_or(|(_, last, _)| **last < *key) && !self.is_sealed,
+            "this row cannot be staged"
+        );
+        self.rows.push((space, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        Ok(!self.disk.state().full)
+    }
+
+    fn seal(&mut self) -> Result<bool, DiskError> {
+        self.is_sealed = !self.disk.state().full;
+        Ok(self.is_sealed)
+    }
+}
+
 /// With the values that it has lent last.
 pub struct MemoryStore(pub(super) MemoryDisk, pub(super) Vec<Option<Option<Bytes>>>);
 
@@ -329,17 +365,7 @@ impl Store for MemoryStore {
 
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         self.count(space, 1, false);
-        let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
-        let store = &mut self.0.state().image.store;
-        store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-        store.changes.insert((space, key.clone()), value.clone());
-        store.misread.retain(|row, _| (row.0, &row.1) != (space, &key));
-        let old = Arc::make_mut(&mut store.live[space as usize]).insert(key.clone(), value.clone()).flatten();
-        let size = &mut store.sizes[space as usize];
-        *size = size.map(|size| size.after(&key, [old.as_deref(), value.as_deref()]));
-        for (_, print) in store.prints[space as usize].iter_mut().filter(|(span, _)| span.contains(&key)) {
-            *print ^= row_print(&key, old.as_deref()) ^ row_print(&key, value.as_deref());
-        }
+        self.0.state().image.store.write(space, key, value);
     }
 
     fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]) {
@@ -353,6 +379,34 @@ impl Store for MemoryStore {
 
     fn write_sorted(&mut self, space: Space, _: &Span, rows: &[(Bytes, Bytes)]) {
         rows.iter().for_each(|(key, value)| self.write(space, key, Some(value)));
+    }
+
+    fn stage(&mut self) -> Box<dyn Staged> {
+        Box::new(StagedRows { disk: self.0.clone(), rows: Vec::new(), is_sealed: false })
+    }
+
+    fn link(&mut self, staged: Box<dyn Staged>, spans: &[(Space, Span)]) -> Result<(), Box<dyn Staged>> {
+        let is_linked =
+            |(space, span): &(Space, Span)| spans.iter().any(|it| it.0 == *space && it.1.overlaps(span));
+        if self.0.state().image.store.erased.iter().any(is_linked) {
+            return Err(staged);
+        }
+        let staged = (staged as Box<dyn Any>).downcast::<StagedRows>().expect("this store staged them");
+        assert!(staged.is_sealed, "only sealed rows can be linked");
+        let state = &mut *self.0.state();
+        let store = &mut state.image.store;
+        for (space, span) in spans {
+            assert!(store.rows(*space, span).next().is_none(), "rows are linked among others");
+        }
+        // They take neither the caller's time nor the buffer's room.
+        let changed_bytes = store.changed_bytes;
+        for (space, key, value) in staged.rows {
+            let is_within = spans.iter().any(|(of, span)| *of == space && span.contains(&key));
+            assert!(is_within && space != Space::Locks, "this row cannot be linked");
+            store.write(space, &key, Some(&value));
+        }
+        store.changed_bytes = changed_bytes;
+        Ok(())
     }
 
     fn delete_span(&mut self, space: Space, span: &Span) {

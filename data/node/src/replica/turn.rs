@@ -23,7 +23,7 @@ use crate::scrub::versions::Version;
 use crate::split::Surveyed;
 use crate::storage::aside;
 use crate::transfer::catch_up::Asked;
-use crate::transfer::receiver::Compared;
+use crate::transfer::sink::Sunk;
 use crate::transfer::source;
 use crate::work::background::{Background, Task};
 use countersign_types::Hash;
@@ -93,7 +93,7 @@ pub enum Finished {
         asked: Asked,
         stored: Option<(Slice, Hash)>,
     },
-    Compared(Compared),
+    Sunk(Sunk),
     Listed(Seat, Box<Listing>),
     Surveyed(Surveyed),
     Gauged(Gauged),

@@ -111,7 +111,7 @@ impl Replica {
             (Finished::Missed { to, nonce, asked, stored }, _) => {
                 self.images.send_missed(copy, to, nonce, asked, stored, turn)
             }
-            (Finished::Compared(compared), _) => self.images.install(copy, compared, turn),
+            (Finished::Sunk(sunk), _) => self.images.install(copy, sunk, turn),
             (Finished::Listed(to, listing), _) => {
                 self.images.source.finish_reading(to, listing.nonce);
                 env.budgets.charge(Class::Upkeep, listing.rows.len());

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use countersign_kv::locks::rows::lock_key;
 use countersign_types::disk::{
-    AtHand, DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit,
+    AtHand, DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Staged, Store, Usage, Visit,
 };
 use countersign_types::encryption::Encryption;
 use countersign_types::{Bytes, Span};
@@ -167,6 +167,14 @@ impl Store for WithLocks {
             }
         }
         self.store.write_sorted(space, span, rows);
+    }
+
+    fn stage(&mut self) -> Box<dyn Staged> {
+        self.store.stage()
+    }
+
+    fn link(&mut self, staged: Box<dyn Staged>, spans: &[(Space, Span)]) -> Result<(), Box<dyn Staged>> {
+        self.store.link(staged, spans)
     }
 
     fn delete_span(&mut self, space: Space, span: &Span) {

@@ -28,8 +28,8 @@ type Wanted = VecDeque<(Bytes, Bytes)>;
 
 /// The part of a piece that is not in the store yet.
 pub struct Install {
-    /// Until the first task decodes it.
-    packed: Option<Vec<u8>>,
+    /// The items of each piece, until the first task decodes them.
+    packed: Vec<Vec<u8>>,
     /// Each span with the rows that it should hold.
     spans: VecDeque<(Space, Span, Wanted)>,
     /// Where the next piece begins.
@@ -48,10 +48,10 @@ pub struct Difference {
 }
 
 impl Install {
-    pub fn new(bounds: &Span, from: &Cursor, until: Option<Cursor>, packed: Vec<u8>) -> Self {
+    pub fn new(bounds: &Span, from: &Cursor, until: Option<Cursor>, packed: Vec<Vec<u8>>) -> Self {
         let spans = walk::spans(bounds, from, until.as_ref());
         let spans = spans.map(|(space, span)| (space, span, VecDeque::new())).collect();
-        Self { packed: Some(packed), spans, until }
+        Self { packed, spans, until }
     }
 
     pub fn is_done(&self) -> bool {
@@ -64,7 +64,7 @@ impl Install {
         rows: &mut dyn Rows,
         rows_max: usize,
     ) -> Result<Option<Vec<Difference>>, DiskError> {
-        if self.packed.take().is_some_and(|packed| self.decode(&packed.into()).is_none()) {
+        if std::mem::take(&mut self.packed).into_iter().any(|packed| self.decode(&packed.into()).is_none()) {
             return Ok(None);
         }
         let mut differences = Vec::<Difference>::new();

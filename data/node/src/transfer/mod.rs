@@ -6,7 +6,7 @@
 //!
 //! A copy that has fallen behind first tries to `catch_up` from the log. Otherwise it begins a `round`, in which each
 //! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls a piece or two at a time,
-//! so it sets the rate. Then the copy replays the log from the image's index, while its leader keeps writers to a
+//! so it sets the rate, and its `sink` writes them. Then the copy replays the log from the image's index, while its leader keeps writers to a
 //! `pace`. The node's `intake` lets a few copies do this at a time.
 
 pub mod agreement;
@@ -22,4 +22,6 @@ pub mod replay;
 pub mod round;
 pub mod sidelined;
 pub mod single_source;
+pub mod sink;
 pub mod source;
+mod stager;

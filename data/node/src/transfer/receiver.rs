@@ -1,23 +1,20 @@
 //! Pulling an image that has been agreed on. Each piece is checked against the manifest before it is written.
-//!
-//! The old data is overwritten piece by piece, never wiped first, and the node keeps what is replaced for the grace time.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use countersign_raft::Environment;
-use countersign_types::disk::{Queue, Store};
+use countersign_types::disk::Store;
 use countersign_types::order::Seat;
 use countersign_types::sessions::{self, Replies};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer, Piece};
 use countersign_types::wire::replica::{Body, Cursor};
-use countersign_types::{Hash, Millis, ProcessId};
+use countersign_types::{Hash, Millis, ProcessId, Span};
 
-use super::install::{Difference, Install};
+use super::sink::{Installed, STAGED_FROM_PIECES, Sink, Sunk};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::range::state::State;
 use crate::work::background::Task;
 
 /// The pieces that one transfer has on their way. Each more would hide more of the holder's disk, and take its memory.
@@ -41,11 +38,8 @@ pub struct Receiver {
     cursor: Option<Cursor>,
     link: Hash,
     fetch: Fetch,
-    /// The rows that have come while earlier ones are installed, and where they begin.
-    received: Option<(Cursor, Vec<u8>)>,
-    /// What is left of those earlier ones, unless the task that this nonce names is comparing them with the store.
-    rest: Option<Box<Install>>,
-    comparing: Option<u64>,
+    /// From the first piece on.
+    sink: Option<Sink>,
 }
 
 #[derive(Default)]
@@ -63,38 +57,11 @@ struct Fetch {
     early: BTreeMap<u32, (ProcessId, Piece)>,
 }
 
-/// How a stretch of a piece differs from the store. A malformed piece gives no differences.
-pub struct Compared {
-    task: u64,
-    differences: Option<Vec<Difference>>,
-    rest: Box<Install>,
-}
-
-#[derive(PartialEq, Eq)]
-pub enum Installed {
-    Part,
-    Image,
-    Malformed,
-}
-
 impl Receiver {
     pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
         let (cursor, link) = (Some(Cursor::START), manifest.hash);
-        let (cheats, spared, fetch, received, rest, comparing) = Default::default();
-        Self {
-            manifest,
-            sources,
-            cheats,
-            spared,
-            replies: Vec::new(),
-            nonce,
-            cursor,
-            link,
-            fetch,
-            received,
-            rest,
-            comparing,
-        }
+        let (cheats, spared, replies, fetch) = Default::default();
+        Self { manifest, sources, cheats, spared, replies, nonce, cursor, link, fetch, sink: None }
     }
 
     /// A holder that hashed more slowly than the first two can take over from them.
@@ -111,8 +78,7 @@ impl Receiver {
     /// Keeps a piece on its way, or two if they are slow, unless the store is two behind.
     pub fn ask(&mut self, env: &Env, out: &mut Actions) {
         let Fetch { asked, since, is_slow, .. } = &mut self.fetch;
-        let has_room =
-            self.received.as_ref().is_none_or(|(_, items)| items.len() < 2 * env.options.piece_bytes);
+        let has_room = self.sink.as_ref().is_none_or(|sink| sink.has_room(env));
         while let Some(&source) = self.sources.last().filter(|_| has_room && self.cursor.is_some())
             && asked.len() < if *is_slow { PULLED_AT_ONCE } else { 1 }
         {
@@ -121,16 +87,15 @@ impl Receiver {
         }
     }
 
-    /// Begins to compare the next stretch of what has come with the store.
-    pub fn compare(&mut self, copy: &State, env: &Env) -> Option<Task<Compared>> {
-        let mut rest = self.rest.take().or_else(|| {
-            let (from, items) = self.received.take_if(|_| self.comparing.is_none())?;
-            Some(Box::new(Install::new(&copy.shape().span, &from, self.cursor.clone(), items)))
-        })?;
-        let (task, rows_max) = (*self.comparing.insert(env.random()), env.budgets.step_rows());
-        Some(Task::new(Queue::Walk, move |rows| {
-            Ok(Compared { task, differences: rest.next(rows, rows_max)?, rest })
-        }))
+    /// The copy has taken on the image's summary, which has these bounds.
+    pub fn begin(&mut self, bounds: &Span) {
+        self.sink = Some(Sink::new(bounds.clone()));
+    }
+
+    /// Begins to take the next of the rows that have come to the store.
+    pub fn sink(&mut self, store: &mut dyn Store, env: &Env) -> Option<Task<Sunk>> {
+        let is_large = self.manifest.bytes >= (STAGED_FROM_PIECES * env.options.piece_bytes) as u64;
+        self.sink.as_mut()?.next(is_large, store, env)
     }
 
     /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
@@ -176,12 +141,9 @@ impl Receiver {
     /// Keeps a piece that has been proved. Returns the size of that, and of the next if it has come already.
     pub fn receive(&mut self, Piece { items, replies, next, rest, .. }: Piece, env: &Env) -> usize {
         let bytes = items.len() + replies.iter().map(|(_, reply)| sessions::cost(reply)).sum::<usize>();
-        let from = std::mem::replace(&mut self.cursor, next);
+        self.cursor = next;
         self.replies.extend(replies);
-        match &mut self.received {
-            Some((_, earlier)) => earlier.extend(items),
-            none => *none = from.zip(Some(items)),
-        }
+        self.sink.as_mut().expect("the first piece has begun it").add(items, self.cursor.clone());
         let Fetch { asked, since, waited_ms, doublings, is_slow, .. } = &mut self.fetch;
         let took_ms = env.now() - *since + *waited_ms;
         *is_slow = took_ms.saturating_mul(env.limits().repair_bytes_per_s) > 1000 * bytes as u64
@@ -195,24 +157,7 @@ impl Receiver {
         bytes + more
     }
 
-    pub fn install(
-        &mut self,
-        compared: Compared,
-        store: &mut dyn Store,
-        env: &Env,
-        out: &mut Actions,
-    ) -> Installed {
-        let Compared { task, differences, rest } = compared;
-        // It may be of an earlier transfer.
-        if self.comparing.take_if(|own| *own == task).is_none() {
-            return Installed::Part;
-        }
-        let Some(differences) = differences else { return Installed::Malformed };
-        differences
-            .into_iter()
-            .for_each(|difference| difference.write(&self.spared, store, &env.budgets, out));
-        let is_last = rest.is_done() && rest.until.is_none();
-        self.rest = Some(rest).filter(|rest| !rest.is_done());
-        if is_last { Installed::Image } else { Installed::Part }
+    pub fn install(&mut self, sunk: Sunk, store: &mut dyn Store, env: &Env, out: &mut Actions) -> Installed {
+        self.sink.as_mut().map_or(Installed::Part, |sink| sink.finish(sunk, &self.spared, store, (env, out)))
     }
 }

@@ -10,6 +10,7 @@ use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Span};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
+use crate::pieces::pieces_sent;
 
 const CAPACITY_BYTES: u64 = 100_000;
 const VALUE_BYTES: usize = 1_000;
@@ -130,11 +131,11 @@ fn an_image_goes_on_after_its_disk_has_been_full_for_a_moment() {
     cluster.crash(emptied);
     cluster.disk(emptied).wipe();
     cluster.start(emptied);
-    cluster.run_until("its image had begun", |it| keys_on(it, emptied) > 0);
+    cluster.run_until("its image had begun", |it| pieces_sent(it) > 1);
     cluster.slow_checkpoints.insert(emptied);
     cluster.disk(emptied).set_full(true);
     cluster.run(2_000);
-    assert!(keys_on(&cluster, emptied) < 30);
+    assert!(keys_on(&cluster, emptied) < 30 && pieces_sent(&cluster) < 6);
     cluster.slow_checkpoints.clear();
     cluster.disk(emptied).set_full(false);
     cluster.settle();

@@ -5,6 +5,7 @@ use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
+use crate::altered::bodies;
 use crate::cluster::{Cluster, FIRST, Sent, bytes};
 use crate::images::is_piece;
 use crate::stalls::has_note;
@@ -29,6 +30,34 @@ fn is_comparison(sent: &Sent) -> bool {
 
 fn rows(cluster: &Cluster, node: ProcessId) -> usize {
     cluster.disk(node).contents(Space::Data).len()
+}
+
+pub fn pieces_sent(cluster: &Cluster) -> usize {
+    cluster.history.iter().filter(|sent| is_piece(sent)).count()
+}
+
+/// The highest number of a piece that has been asked for.
+fn last_asked(cluster: &Cluster) -> u32 {
+    let number =
+        |body| if let Body::Image(ImageNote::Pull { number, .. }) = body { Some(number) } else { None };
+    cluster.history.iter().flat_map(bodies).filter_map(number).max().unwrap_or(0)
+}
+
+/// Until the copy has begun its agreed image, and lacks most of it.
+fn await_some_pieces(cluster: &mut Cluster, node: ProcessId) {
+    cluster.run_until("it had some pieces", |it| {
+        it.copy(node, FIRST).is_some_and(|copy| copy.imaged_at > 0 && !copy.consistent)
+    });
+}
+
+#[test]
+fn a_large_image_enters_the_store_whole_and_costs_the_event_loop_no_row() {
+    let mut cluster = with_several_pieces();
+    let ([first, _, lost], spare) = (cluster.voters(), cluster.spare());
+    cluster.crash(lost);
+    cluster.run_until("it had some rows", |it| rows(it, spare) > 0);
+    assert!(cluster.disk(spare).contents(Space::Data) == cluster.disk(first).contents(Space::Data));
+    assert_eq!(cluster.disk(spare).take_work().rows, 0);
 }
 
 #[test]
@@ -67,7 +96,7 @@ fn an_image_is_never_joined_from_the_pieces_of_two_entries() {
     let mut cluster = with_several_pieces();
     let ([first, second, dead], spare) = (cluster.voters(), cluster.spare());
     cluster.crash(dead);
-    cluster.run_until("it had some rows", |it| rows(it, spare) > 0);
+    await_some_pieces(&mut cluster, spare);
     let begun_at = cluster.copy(spare, FIRST).unwrap().imaged_at;
     let is_open = |it: &Body| matches!(it, Body::Image(ImageNote::Hold(hold)) if hold.at.is_none());
     let late = [first, second].map(|to| {
@@ -98,7 +127,7 @@ fn assert_takes_one_image(trouble: impl Fn(&mut Cluster, ProcessId, ProcessId)) 
         let mut cluster = with_several_pieces();
         let (voters, spare) = (cluster.voters(), cluster.spare());
         cluster.crash(voters[2]);
-        cluster.run_until("it had some rows", |it| rows(it, spare) > 0);
+        await_some_pieces(&mut cluster, spare);
         assert!(rows(&cluster, spare) < 8);
         trouble(&mut cluster, voters[place], spare);
         cluster.run_until("the copy moved", |it| it.voters().contains(&spare));
@@ -126,15 +155,15 @@ fn a_copy_keeps_its_image_through_a_long_cut_from_one_of_only_two_holders() {
 
 #[test]
 fn a_copy_keeps_its_image_though_three_pieces_are_each_overdue_once() {
-    assert_takes_one_image(|cluster, _, spare| {
+    assert_takes_one_image(|cluster, _, _| {
         for _ in 0..3 {
             cluster.lost.clear();
             cluster.lose(is_piece);
             cluster.run_until("a piece was lost", |it| !it.lost.is_empty());
             cluster.run(500);
             cluster.heal();
-            let before = rows(cluster, spare);
-            cluster.run_until("it had more rows", |it| rows(it, spare) > before);
+            let before = last_asked(cluster);
+            cluster.run_until("it had another piece", |it| last_asked(it) > before);
         }
     });
 }
@@ -151,7 +180,7 @@ fn known_issue_a_copy_keeps_its_image_though_it_is_cut_off_from_all_for_seven_se
         cluster.disk(emptied).wipe();
         cluster.outrun_the_logs("a");
         cluster.start(emptied);
-        cluster.run_until("it had some rows", |it| rows(it, emptied) > 0);
+        await_some_pieces(&mut cluster, emptied);
         let begun_at = cluster.copy(emptied, FIRST).filter(|copy| !copy.consistent).unwrap().imaged_at;
         cluster.lose(move |sent| sent.touches(emptied));
         cluster.run(cut_ms);

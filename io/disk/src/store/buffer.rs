@@ -11,6 +11,7 @@ use super::cutoffs::Cutoffs;
 use super::deferred::Deferred;
 use super::erased::{Erased, Stamp};
 use super::key::Key;
+use super::linked::{Linked, StagedTables};
 use super::log::Log;
 use super::merge::{Source, or_failed};
 use super::table::Entry;
@@ -26,6 +27,7 @@ pub struct Buffer {
     pub erased: Erased,
     pub cutoffs: Cutoffs,
     pub deferred: Deferred,
+    pub linked: Linked,
     /// The spans that were copied here in bulk, by their starts, with their ends and their rows' weights.
     copied: OrdMap<(Space, Bytes), (Option<Bytes>, usize)>,
     span_bytes: usize,
@@ -56,6 +58,7 @@ impl Buffer {
             deferred: Deferred { notes },
             erased: self.erased.clone(),
             cutoffs: self.cutoffs.clone(),
+            linked: self.linked.within(spans),
             ..Self::default()
         }
     }
@@ -71,6 +74,13 @@ impl Buffer {
     pub fn cut_off(&mut self, span: &Span, before_ms: Millis) {
         self.span_bytes += weight(span);
         self.cutoffs.add(span, self.erased.advance(), before_ms);
+    }
+
+    /// It must have neither a row nor a deleted span within these spans. None may be empty.
+    pub fn link(&mut self, staged: StagedTables, spans: &[(Space, Span)]) {
+        self.span_bytes += spans.iter().map(|(_, span)| weight(span)).sum::<usize>();
+        self.cutoffs.lift(spans);
+        self.linked.add(staged, spans);
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! The thread that turns frozen buffers into runs. Between them it watches the free space.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering;
 
@@ -58,7 +59,9 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));
     let _reshaping = erased.iter().any(|spans| !spans.is_empty()).then(|| shared.reshape());
+    let (linked, mut listed) = (&frozen.buffer.linked, BTreeSet::new());
     shared.commit_as(kind, stop, |version| {
+        linked.add_to(version);
         // A run that is emptied keeps its place, since unfinished merges count on that.
         for (runs, spans) in version.spaces.iter_mut().zip(&erased) {
             runs.iter_mut().for_each(|run| spans.iter().for_each(|span| run.replace(span, Vec::new())));
@@ -70,7 +73,12 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
         if frozen.settles_damage {
             version.lost.clear();
         }
-    })
+        if !linked.is_empty() {
+            listed.extend(version.tables().map(|table| table.facts.id));
+        }
+    })?;
+    linked.retire_unlisted(shared, &listed);
+    Ok(())
 }
 
 /// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).
@@ -84,9 +92,7 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::
     let is_awaited = || 2 * buffered_bytes() > shared.table_bytes.max(frozen.buffer.bytes() as u64);
     let mut rest = Rest::new();
     let version = (space == Space::Past).then(|| shared.version());
-    let owed = version.as_ref().map(|version| {
-        deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables)
-    });
+    let owed = version.as_ref().map(|version| deferred::settle(&frozen.buffer, version, &shared.tables));
     for entry in Merged::new(
         owed.into_iter().chain([frozen.buffer.scan((space, &Span::default(), false), true)]),
         false,

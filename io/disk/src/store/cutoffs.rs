@@ -11,7 +11,7 @@ use std::io;
 use std::ops::{Bound, Deref};
 use std::sync::Arc;
 
-use countersign_types::disk::is_dated_before;
+use countersign_types::disk::{Space, is_dated_before};
 use countersign_types::{Bytes, Millis, Span};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,14 @@ impl Cutoffs {
             cutoffs.retain(|&(_, earlier_ms)| earlier_ms > before_ms);
             cutoffs.push((stamp, before_ms));
         });
+    }
+
+    /// Forgets those in spans that hold no id, so that they hide none that is [linked](super::linked) there.
+    pub fn lift(&mut self, spans: &[(Space, Span)]) {
+        if self.edges.is_some() {
+            let of_ids = spans.iter().filter(|(space, _)| *space == Space::Once);
+            of_ids.for_each(|(_, span)| self.change(span, Vec::clear));
+        }
     }
 
     /// Takes in a buffer's under one `sweep`. No older row is left in the spans that the buffer has `erased`.

@@ -11,7 +11,7 @@ use countersign_types::disk::{Pressure, Space, Usage, old_value};
 use countersign_types::keys::MAX_VALUE_BYTES;
 use smallvec::SmallVec;
 
-use super::erased::Erased;
+use super::buffer::Buffer;
 use super::key::Key;
 use super::log::Log;
 use super::manifest::Version;
@@ -114,7 +114,7 @@ pub fn pressure(notes: u64, Usage { stored_bytes, free_bytes, .. }: Usage) -> Pr
 
 /// The old values that a checkpoint of a buffer adds to `version`.
 pub fn settle<'a>(
-    (deferred, erased): (&'a Deferred, &Erased),
+    Buffer { deferred, erased, linked, .. }: &'a Buffer,
     version: &'a Version,
     tables: &'a Tables,
 ) -> Source<'a> {
@@ -124,7 +124,8 @@ pub fn settle<'a>(
         let next_few = move || {
             let waiting = tables.ignoring_warmth();
             let read = |note: &Entry, tables| {
-                unless_earlier(note, &|key: Key<'_>| version.get(tables, key.space, key.bytes))
+                let in_runs = |key: Key<'_>| version.get(tables, key.space, key.bytes);
+                unless_earlier(note, &|key: Key<'_>| linked.get(tables, key, in_runs))
             };
             // Each try that fails has started the disk, which so has many reads at once.
             let unwaiting = waiting.unwaiting();

@@ -32,12 +32,14 @@ impl<'a> Layers<'a> {
         get_through(self.buffer, key, |key| self.saved(key, in_runs))
     }
 
-    /// A row as it was at the last call for a checkpoint.
+    /// A row as it was at the last call for a checkpoint, unless it has been linked since.
     fn saved(self, key: Key<'_>, in_runs: impl Beneath + Copy) -> io::Result<Option<ByteView>> {
-        self.view
-            .frozen
-            .as_ref()
-            .map_or_else(|| in_runs(key), |frozen| get_through(&frozen.buffer, key, in_runs))
+        self.buffer.linked.get(self.tables, key, |key| match &self.view.frozen {
+            Some(frozen) => get_through(&frozen.buffer, key, |key: Key<'_>| {
+                frozen.buffer.linked.get(self.tables, key, in_runs)
+            }),
+            None => in_runs(key),
+        })
     }
 
     /// About what that row takes.
@@ -100,15 +102,18 @@ impl<'a> Layers<'a> {
         Ok(())
     }
 
-    /// The rows of both buffers, with the old values that they owe.
+    /// The rows of both buffers, with their linked tables and the old values that they owe.
     fn buffered(self, space: Space, span: &Span, reverse: bool) -> Source<'a> {
-        let (may_wait, in_runs) = (self.tables.may_wait, move |key: Key<'_>| self.in_runs(key));
+        let (tables, in_runs) = (self.tables, move |key: Key<'_>| self.in_runs(key));
         let nothing = |_| -> Source<'a> { Box::new(iter::empty()) };
         let frozen = move |part: Span| match &self.view.frozen {
-            Some(frozen) => over(&frozen.buffer, (space, &part, reverse), may_wait, nothing, in_runs),
+            Some(frozen) => {
+                let get = move |key: Key<'_>| frozen.buffer.linked.get(tables, key, in_runs);
+                over(&frozen.buffer, (space, &part, reverse), tables, nothing, get)
+            }
             None => nothing(part),
         };
-        over(self.buffer, (space, span, reverse), may_wait, frozen, move |key| self.saved(key, in_runs))
+        over(self.buffer, (space, span, reverse), tables, frozen, move |key| self.saved(key, in_runs))
     }
 }
 
@@ -125,10 +130,13 @@ fn get_through(buffer: &Buffer, key: Key<'_>, beneath: impl Beneath) -> io::Resu
 fn over<'a>(
     buffer: &'a Buffer,
     (space, span, reverse): (Space, &Span, bool),
-    may_wait: bool,
+    tables: &'a Tables,
     mut beneath: impl FnMut(Span) -> Source<'a> + 'a,
     get: impl Beneath + Copy + 'a,
 ) -> Source<'a> {
+    let may_wait = tables.may_wait;
+    let mut beneath =
+        move |part: Span| buffer.linked.scan(tables, (space, &part, reverse), beneath(part.clone()));
     let beneath = move |part: Span| match buffer.deferred.scan((space, &part, reverse), may_wait, get) {
         Some(owed) => merged([beneath(part), owed], reverse),
         None if space == Space::Once => buffer.cutoffs.sift(beneath(part), 0),

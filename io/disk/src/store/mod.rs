@@ -7,7 +7,7 @@
 //! reader threads      jobs <- buffer, frozen buffer and runs, as they were when each job was given
 //! ```
 //!
-//! Rows reach disk only through a checkpoint, which freezes the whole buffer at once. That is why a crash
+//! Rows become durable only through a checkpoint, which freezes the whole buffer at once, with any tables [`linked`] to it. That is why a crash
 //! leaves exactly the state at one checkpoint.
 
 mod buffer;
@@ -24,6 +24,7 @@ pub mod grafts;
 mod hollow;
 mod key;
 mod layers;
+mod linked;
 mod log;
 mod manifest;
 mod merge;
@@ -57,7 +58,7 @@ use std::{io, mem};
 
 use countersign_types::command::Effect;
 use countersign_types::disk::{
-    self, AtHand, DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+    self, AtHand, DiskError, Job, Pressure, Queue, Rows, Space, Staged, Store, Usage, Visit, old_value,
 };
 use countersign_types::encryption::Encryption;
 use countersign_types::{Bytes, Millis, Span};
@@ -73,6 +74,7 @@ use buffer::Buffer;
 use cache::RowCache;
 use key::{KEY_MAX_BYTES, Key};
 use layers::Layers;
+use linked::StagedTables;
 use manifest::Manifest;
 use moment::{Held, Moment};
 use readers::{Found, Readers, Subject, Unwanted};
@@ -118,6 +120,7 @@ pub struct DirStore {
     last_checkpoint: Option<Instant>,
     damage_taken: bool,
     has_spilled: bool,
+    has_refused_link: bool,
     ceded_bytes: usize,
 }
 
@@ -155,6 +158,7 @@ impl DirStore {
             next_to_reshape: Mutex::default(),
             committing: Mutex::default(),
             retired_tables: Retired::default(),
+            abandoned: Arc::default(),
             checkpointed: AtomicU64::new(0),
             owed_steps: Default::default(),
             buffered_bytes: AtomicU64::new(0),
@@ -190,6 +194,7 @@ impl DirStore {
             last_checkpoint: None,
             damage_taken: false,
             has_spilled: false,
+            has_refused_link: false,
             ceded_bytes: 0,
         })
     }
@@ -302,7 +307,7 @@ impl DirStore {
             }
             for Effect { space, key, value } in rows {
                 let key = Key::new(space, &key);
-                if !self.buffer.deferred.holds(key) {
+                if !self.buffer.deferred.holds(key) && !self.buffer.linked.covers(key) {
                     let newer = self.buffer.get(key);
                     self.cache.admit(key, newer.as_ref().map_or(value.as_deref(), Option::as_deref));
                 }
@@ -546,6 +551,24 @@ impl Store for DirStore {
         self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| &value[..])));
     }
 
+    fn stage(&mut self) -> Box<dyn Staged> {
+        Box::new(StagedTables::new(&self.shared))
+    }
+
+    fn link(&mut self, staged: Box<dyn Staged>, spans: &[(Space, Span)]) -> Result<(), Box<dyn Staged>> {
+        // The deletion would hide them, since they lie beneath the buffer.
+        if spans.iter().any(|(space, span)| !self.buffer.erased.within(*space, span).is_empty()) {
+            self.has_refused_link = true;
+            return Err(staged);
+        }
+        self.file_puts();
+        let staged = (staged as Box<dyn Any>).downcast().expect("this store staged them");
+        self.buffer.link(*staged, spans);
+        // The cache may remember that a key was absent.
+        spans.iter().for_each(|(space, span)| self.forget_cached(*space, span));
+        Ok(())
+    }
+
     fn delete_span(&mut self, space: Space, span: &Span) {
         if span.is_empty() {
             return;
@@ -572,6 +595,7 @@ impl Store for DirStore {
         self.last_moment = Weak::new();
         (self.owed, self.written_at, self.has_spilled) = ((0, Pressure::Low), None, false);
         (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(threads::now()));
+        self.has_refused_link = false;
         let buffer = mem::replace(&mut self.buffer, next);
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
@@ -636,6 +660,7 @@ impl Store for DirStore {
         } else if self.has_unsaved(CHECKPOINT_SHARE, CHECKPOINT_ROOM_PART)
             || self.shared.reserve.is_log_long.load(Ordering::Relaxed)
             || self.has_spilled
+            || self.has_refused_link
             || self.should_hurry()
         {
             Pressure::WantsCheckpoint.max(self.owed.1)
@@ -656,10 +681,14 @@ impl Store for DirStore {
         let view = self.shared.view();
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
         let keys = view.version.keys + buffers.clone().map(|buffer| buffer.rows.keys).sum::<u64>();
-        let buffered_bytes = buffers.map(|buffer| buffer.bytes() as u64).sum::<u64>();
+        let buffered_bytes = buffers.clone().map(|buffer| buffer.bytes() as u64).sum::<u64>();
+        let linked = buffers.flat_map(|buffer| buffer.linked.tables()).map(|table| &table.facts);
+        let keys = keys + linked.clone().filter(|it| it.space == Space::Data).map(|it| it.rows).sum::<u64>();
         Usage {
-            stored_bytes: view.version.bytes + buffered_bytes,
-            row_bytes: view.version.row_bytes + buffered_bytes,
+            stored_bytes: view.version.bytes
+                + buffered_bytes
+                + linked.clone().map(|it| it.file_bytes).sum::<u64>(),
+            row_bytes: view.version.row_bytes + buffered_bytes + linked.map(|it| it.bytes).sum::<u64>(),
             free_bytes: self.shared.reserve.free_bytes(),
             keys,
             lacks_memory: self.ceded_bytes > self.room_for_rows() || view.version.lacks_memory,

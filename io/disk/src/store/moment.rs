@@ -7,7 +7,6 @@ use countersign_types::disk::Space;
 
 use super::buffer::Buffer;
 use super::manifest::{SPACES, Version};
-use super::run::Run;
 use super::shared::{Frozen, View};
 
 /// A clone takes constant time, and keeps both buffers and every table alive.
@@ -43,13 +42,6 @@ impl Held {
 }
 
 fn tables_within(version: &Version, spans: &[(Space, Span)]) -> Version {
-    let within = |space: Space, run: &Run| {
-        let spans = spans.iter().filter(|(of, _)| *of == space);
-        let mut pieces: Vec<_> = spans.flat_map(|(_, span)| run.pieces_in(span)).cloned().collect();
-        pieces.sort_by(|lower, upper| lower.start.cmp(&upper.start));
-        pieces.dedup_by(|upper, lower| upper.start == lower.start);
-        Run(pieces)
-    };
-    let runs = |space| version.spaces[space as usize].iter().map(|run| within(space, run)).collect();
+    let runs = |space| version.spaces[space as usize].iter().map(|run| run.within(space, spans)).collect();
     Version { spaces: SPACES.map(runs), ..Version::default() }
 }

@@ -112,6 +112,15 @@ impl Run {
         &rest[..rest.partition_point(|piece| span.ends_after(&piece.start))]
     }
 
+    /// The pieces that overlap those of the spans which are in its space. None may be empty.
+    pub fn within(&self, space: Space, spans: &[(Space, Span)]) -> Self {
+        let spans = spans.iter().filter(|(of, _)| *of == space);
+        let mut pieces: Vec<_> = spans.flat_map(|(_, span)| self.pieces_in(span)).cloned().collect();
+        pieces.sort_by(|lower, upper| lower.start.cmp(&upper.start));
+        pieces.dedup_by(|upper, lower| upper.start == lower.start);
+        Self(pieces)
+    }
+
     /// The span must not be empty.
     pub fn ask_for_first_block(&self, tables: &Tables, span: &Span, reverse: bool) {
         let pieces = self.pieces_in(span);
@@ -185,11 +194,11 @@ impl Sorted for RunReader<'_> {
 
 /// Writes the tables of a new run. Unless it is [kept](Self::keep), dropping it deletes them, which matters
 /// when the disk is full.
-pub struct RunWriter<'a> {
-    tables: &'a Tables,
+pub struct RunWriter {
+    tables: Tables,
     space: Space,
     table_bytes: u64,
-    building: Option<Builder<'a>>,
+    building: Option<Builder>,
     created: Vec<u64>,
     run: Run,
     pub written_bytes: u64,
@@ -199,10 +208,10 @@ pub struct RunWriter<'a> {
     pub sweep: u64,
 }
 
-impl<'a> RunWriter<'a> {
-    pub fn new(tables: &'a Tables, space: Space, table_bytes: u64) -> Self {
+impl RunWriter {
+    pub fn new(tables: &Tables, space: Space, table_bytes: u64) -> Self {
         Self {
-            tables,
+            tables: tables.clone(),
             space,
             table_bytes,
             building: None,
@@ -255,12 +264,17 @@ impl<'a> RunWriter<'a> {
         if !self.created.is_empty() {
             self.tables.folder.sync_names()?;
         }
-        self.created.clear();
-        Ok(std::mem::take(&mut self.run))
+        Ok(self.disown().0)
+    }
+
+    /// Gives the tables that have been ended, and the ids of all its files. It no longer deletes those.
+    pub fn disown(&mut self) -> (Run, Vec<u64>) {
+        self.building = None;
+        (std::mem::take(&mut self.run), std::mem::take(&mut self.created))
     }
 }
 
-impl Drop for RunWriter<'_> {
+impl Drop for RunWriter {
     fn drop(&mut self) {
         for &id in &self.created {
             self.tables.remove_file(id);

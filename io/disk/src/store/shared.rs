@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use countersign_types::disk::{DiskError, Space};
 
 use super::buffer::Buffer;
+use super::linked::{Abandoned, delete_abandoned};
 use super::manifest::Version;
 use super::table::{Table, Tables};
 use crate::Wake;
@@ -54,6 +55,7 @@ pub struct Shared {
     /// the last one from being deleted.
     pub committing: Mutex<Option<Arc<Version>>>,
     pub retired_tables: Retired<Table>,
+    pub abandoned: Abandoned,
     pub checkpointed: AtomicU64,
     /// The steps that compaction must take, if it has any to take, before the next checkpoint is written.
     pub owed_steps: AtomicUsize,
@@ -154,6 +156,7 @@ impl Shared {
 
     pub fn delete_retired_tables(&self) {
         self.retired_tables.take_unshared().into_iter().for_each(|table| self.tables.delete(table));
+        delete_abandoned(self);
     }
 }
 

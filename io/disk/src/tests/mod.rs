@@ -11,6 +11,7 @@ mod sample;
 mod store_bounds;
 mod store_faults;
 mod store_ledger;
+mod store_links;
 mod store_memory;
 mod store_model;
 mod store_space;

@@ -127,6 +127,19 @@ impl Rows for Shadowed {
     }
 }
 
+/// The real store's, and the shadow's.
+struct Both(Box<dyn Staged>, Box<dyn Staged>);
+
+impl Staged for Both {
+    fn add(&mut self, space: Space, key: &[u8], value: &[u8]) -> Result<bool, DiskError> {
+        Ok(self.0.add(space, key, value)? && self.1.add(space, key, value)?)
+    }
+
+    fn seal(&mut self) -> Result<bool, DiskError> {
+        Ok(self.0.seal()? && self.1.seal()?)
+    }
+}
+
 macro_rules! forward {
     (to both: $(fn $name:ident($($argument:ident: $type:ty),*);)*) => {$(
         fn $name(&mut self, $($argument: $type),*) {
@@ -169,6 +182,21 @@ impl Store for Shadowed {
         self.compare_scan((space, span, reverse), visit, |real, visit| {
             real.scan_warm(space, span, reverse, visit)
         })
+    }
+
+    fn stage(&mut self) -> Box<dyn Staged> {
+        Box::new(Both(self.real.stage(), self.shadow.stage()))
+    }
+
+    fn link(&mut self, staged: Box<dyn Staged>, spans: &[(Space, Span)]) -> Result<(), Box<dyn Staged>> {
+        let Both(real, shadow) = *(staged as Box<dyn Any>).downcast().expect("this store staged them");
+        if let Err(real) = self.real.link(real, spans) {
+            return Err(Box::new(Both(real, shadow)));
+        }
+        // It may hold a deletion that the real store has spilled, or that a start has made in it alone.
+        self.disk.settle_store();
+        assert!(self.shadow.link(shadow, spans).is_ok(), "the shadow has no deleted span");
+        Ok(())
     }
 
     fn checkpoint(&mut self) -> u64 {

@@ -24,11 +24,12 @@ use crate::storage::trash;
 use crate::transfer::agreement;
 use crate::transfer::catch_up::{CatchUp, Progress};
 use crate::transfer::intake::Lane;
-use crate::transfer::receiver::{Compared, Installed, Receiver};
+use crate::transfer::receiver::Receiver;
 use crate::transfer::replay::Replay;
 use crate::transfer::round::Round;
 use crate::transfer::sidelined::{self, Sidelined};
 use crate::transfer::single_source::Wait;
+use crate::transfer::sink::{Installed, Sunk};
 use crate::transfer::source::Source;
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
@@ -270,7 +271,7 @@ impl Images {
             }
             Stage::Pulling(_, receiver) => {
                 receiver.ask(env, turn.out);
-                turn.spawn(receiver.compare(copy, env), Finished::Compared);
+                sink(receiver, turn);
             }
             _ => {}
         }
@@ -435,18 +436,16 @@ impl Images {
         if !copy.summary.sessions.take_back(std::mem::take(&mut receiver.replies)) {
             return self.fail(copy, turn);
         }
-        turn.spawn(receiver.compare(copy, turn.env), Finished::Compared);
+        sink(receiver, turn);
         let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
         self.need = Some(Box::new(Need { commit, has_asked: true, moved_at }));
         turn.out.need(Duty::Save);
     }
 
-    pub fn install(&mut self, copy: &mut State, compared: Compared, turn: &mut Turn) {
+    pub fn install(&mut self, copy: &mut State, sunk: Sunk, turn: &mut Turn) {
         let Stage::Pulling(_, receiver) = &mut self.stage else { return };
-        match receiver.install(compared, turn.store, turn.env, turn.out) {
-            Installed::Part if turn.store.pressure() == Pressure::Low => {
-                turn.spawn(receiver.compare(copy, turn.env), Finished::Compared)
-            }
+        match receiver.install(sunk, turn.store, turn.env, turn.out) {
+            Installed::Part if turn.store.pressure() == Pressure::Low => sink(receiver, turn),
             Installed::Image => {
                 if let Stage::Pulling(round, receiver) = std::mem::take(&mut self.stage) {
                     let replay = Replay::new(receiver.manifest.at, round.began_at, turn.env.now());
@@ -457,10 +456,15 @@ impl Images {
                 tracing::info!(range = copy.range().0, "image taken");
                 copy.raft.finish_image(&mut turn.out.raft);
             }
-            Installed::Malformed => self.fail(copy, turn),
+            Installed::Failed => self.fail(copy, turn),
             Installed::Part => {}
         }
     }
+}
+
+fn sink(receiver: &mut Receiver, turn: &mut Turn) {
+    let task = receiver.sink(turn.store, turn.env);
+    turn.spawn(task, Finished::Sunk);
 }
 
 /// Whether the copy should now give up what it has for the agreed image with this summary.
@@ -507,5 +511,6 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     ended.into_iter().for_each(|dispute| out.push(Action::UnmarkVersion(Box::new(dispute.clone()))));
     // Without a version of a disputed row, it could side with a copy that has lost the row.
     let is_checked = receiver.manifest.is_checked && receiver.spared.len() == summary.disputes.len();
+    receiver.begin(&summary.shape.span);
     inherit::image(copy, summary, is_checked, env, out);
 }

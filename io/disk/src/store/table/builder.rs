@@ -33,10 +33,10 @@ struct Ended {
 }
 
 /// A table being written. Until a manifest names it, it is an orphan that the next opening deletes.
-pub struct Builder<'a> {
-    tables: &'a Tables,
+pub struct Builder {
+    tables: Tables,
     pub facts: Facts,
-    output: Output<'a>,
+    output: Output,
     cipher: Option<Cipher>,
     last_key: Vec<u8>,
     block: Vec<u8>,
@@ -54,17 +54,22 @@ pub struct Builder<'a> {
     tombstones: Sample,
 }
 
-impl<'a> Builder<'a> {
-    pub(super) fn new(tables: &'a Tables, id: u64, space: Space, is_copied: bool) -> io::Result<Self> {
+impl Builder {
+    pub(super) fn new(tables: &Tables, id: u64, space: Space, is_copied: bool) -> io::Result<Self> {
         let keying = Keying::fresh(&tables.folder.disk.keys);
         let (first, last, format) =
             (Bytes::new(), Bytes::new(), Format::Tagged { sections_at: 0, keying, sweep: 0 });
         let cipher = Cipher::of(keying, &tables.folder.disk.keys)?;
         let file = tables.folder.create(&file_name(id))?;
         Ok(Self {
-            tables,
+            tables: tables.clone(),
             facts: Facts { id, space, first, last, bytes: 0, file_bytes: 0, rows: 0, deletes: 0, format },
-            output: Output::new(&tables.folder, id, file, !is_copied && !tables.caches.warmth.is_cold()),
+            output: Output::new(
+                tables.folder.clone(),
+                id,
+                file,
+                !is_copied && !tables.caches.warmth.is_cold(),
+            ),
             cipher,
             last_key: Vec::new(),
             block: Vec::new(),

@@ -351,7 +351,7 @@ impl Tables {
     }
 
     /// It bypasses the page cache if it `is_copied` from another node, or if the store does not fit there anyway.
-    pub fn create(&self, space: Space, is_copied: bool) -> io::Result<Builder<'_>> {
+    pub fn create(&self, space: Space, is_copied: bool) -> io::Result<Builder> {
         Builder::new(self, self.next_id.fetch_add(1, Ordering::Relaxed), space, is_copied)
     }
 

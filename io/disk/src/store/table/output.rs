@@ -1,6 +1,7 @@
 //! Puts a table's blocks into its file.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::block::{self, Address};
@@ -9,8 +10,8 @@ use crate::file_system::{DIRECT_ALIGNMENT, File, Hint};
 use crate::folder::Folder;
 use crate::limits::*;
 
-pub struct Output<'a> {
-    folder: &'a Folder,
+pub struct Output {
+    folder: Arc<Folder>,
     table: u64,
     file: File,
     fills_page_cache: bool,
@@ -20,9 +21,9 @@ pub struct Output<'a> {
     pub end: u32,
 }
 
-impl<'a> Output<'a> {
+impl Output {
     /// Filling the page cache costs more than all else in writing a table, and pushes out what clients read.
-    pub fn new(folder: &'a Folder, table: u64, file: File, fills_page_cache: bool) -> Self {
+    pub fn new(folder: Arc<Folder>, table: u64, file: File, fills_page_cache: bool) -> Self {
         if !fills_page_cache {
             file.hint(Hint::DirectWrites);
         }
