@@ -106,6 +106,7 @@ class Cluster:
         self.dir = self.scratch / "cluster"
         self.dev: subprocess.Popen[bytes] | None = None
         self.cgroups: set[Path] = set()
+        self.adopted: dict[str, int] = {}
 
     def __enter__(self) -> Self:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
@@ -138,6 +139,11 @@ class Cluster:
             (group / "memory.move_charge_at_immigrate").write_text("1")
         (group / "cgroup.procs").write_text(str(pid))
 
+    def adopt(self, name: str, pid: int, limit_mib: int) -> None:
+        """The caller has started this node again, and must end it."""
+        self.adopted[name] = pid
+        self.confine(name, pid, limit_mib)
+
     def stop(self) -> None:
         """Lets every process end cleanly."""
         assert self.dev
@@ -153,6 +159,7 @@ class Cluster:
             self.dev = None
             # The nodes are not this process's children, so it cannot wait for them.
             time.sleep(1.5)
+        self.adopted.clear()
         while self.cgroups:
             with contextlib.suppress(OSError):
                 self.cgroups.pop().rmdir()
@@ -164,7 +171,8 @@ class Cluster:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def processes(self) -> list[Report]:
-        return list(json.loads((self.dir / "cluster.json").read_text())["processes"])
+        listed = json.loads((self.dir / "cluster.json").read_text())["processes"]
+        return [it | {"pid": self.adopted[it["name"]]} if it["name"] in self.adopted else it for it in listed]
 
     def nodes(self) -> list[Report]:
         return [process for process in self.processes() if process["role"] == "node"]

@@ -150,8 +150,11 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
     }
     for range in catching_up.into_iter().chain(imaging.into_iter().take(pulls)).filter(|_| has_room) {
         placement::make_way_for(executor, range);
-        executor
-            .call(range, if awaits_parent(executor, range) { Replica::postpone_pull } else { Replica::pull });
+        if awaits_parent(executor, range) {
+            executor.call(range, Replica::postpone_pull);
+        } else if let Some((holder, summary)) = executor.call(range, Replica::pull).flatten() {
+            crate::inbox::begin_streamed(executor, range, holder, *summary);
+        }
     }
 }
 

@@ -240,6 +240,7 @@ impl Rows for Held<'_> {
 struct StagedRows {
     disk: MemoryDisk,
     rows: Vec<(Space, Bytes, Bytes)>,
+    bytes: u64,
     is_sealed: bool,
 }
 
@@ -251,7 +252,9 @@ impl Staged for StagedRows {
             "this row cannot be staged"
         );
         self.rows.push((space, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-        Ok(!self.disk.state().full)
+        self.bytes += (key.len() + value.len()) as u64;
+        let capacity_bytes = self.disk.state().capacity_bytes;
+        Ok(capacity_bytes.is_none_or(|bytes| self.disk.store().usage().stored_bytes + self.bytes <= bytes))
     }
 
     fn seal(&mut self) -> Result<bool, DiskError> {
@@ -382,7 +385,7 @@ impl Store for MemoryStore {
     }
 
     fn stage(&mut self) -> Box<dyn Staged> {
-        Box::new(StagedRows { disk: self.0.clone(), rows: Vec::new(), is_sealed: false })
+        Box::new(StagedRows { disk: self.0.clone(), rows: Vec::new(), bytes: 0, is_sealed: false })
     }
 
     fn link(&mut self, staged: Box<dyn Staged>, spans: &[(Space, Span)]) -> Result<(), Box<dyn Staged>> {

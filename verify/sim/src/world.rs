@@ -330,9 +330,9 @@ impl<'a> World<'a> {
         }
         if let Input::Message(_, message) = &input
             && let Message::Replica(ReplicaMessage::Piece(piece)) = &**message
-            && piece.summary.is_some()
+            && let Some(summary) = &piece.summary
         {
-            self.note_first_piece(id, piece.range, piece.nonce);
+            self.note_first_piece(id, piece.range, (piece.nonce, summary.applied.index));
         }
         let members = &self.scenario.genesis.charter.members;
         let role = |id: ProcessId| members[usize::from(id.0)].role;
@@ -392,7 +392,7 @@ impl<'a> World<'a> {
         if self.has_strayed(id) {
             return Ok(());
         }
-        self.check_soundness(id).and_then(|()| self.check_transfers(id)).or_else(|why| self.judge(why))
+        self.check_transfers(id).and_then(|()| self.check_soundness(id)).or_else(|why| self.judge(why))
     }
 
     fn start_disk_work(&mut self, id: ProcessId) {

@@ -26,6 +26,9 @@ pub enum Feature {
     /// Approvers log deposits, and may say that they hold some which are not synced yet.
     SyncedDeposits,
 
+    /// A copy may ask for a [stream](crate::wire::image::ImageNote::Stream) of its image.
+    StreamedImages,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

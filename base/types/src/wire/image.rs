@@ -33,6 +33,13 @@ pub enum ImageNote {
     },
     /// Tells the leader that copies have had different manifests or results.
     Differ,
+    /// The holder hashes only the pieces before this one, until the asker names another or falls silent. One that `sends`
+    /// also sends each as it hashes it, and so [unlinked](Piece::is_unlinked). It may come before the round has an index.
+    Stream {
+        nonce: u64,
+        before: u32,
+        sends: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -116,6 +123,11 @@ impl Piece {
         });
         let head = codec::encode(&(summary, &self.replies, &self.next));
         Hash(blake3::Hasher::new().update(&head).update(&self.items).finalize().into())
+    }
+
+    /// Whether it was sent before the pieces after it had been hashed.
+    pub fn is_unlinked(&self) -> bool {
+        self.next.is_some() && self.rest == Hash::default()
     }
 
     /// Stands for a piece with these contents, and for all the pieces after it.

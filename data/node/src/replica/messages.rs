@@ -3,7 +3,7 @@
 use countersign_raft::{Index, RaftMessage, Term};
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
-use countersign_types::wire::replica::Body;
+use countersign_types::wire::replica::{Body, Summary};
 use countersign_types::{ProcessId, Version};
 
 use super::copy::Replica;
@@ -125,6 +125,9 @@ impl Replica {
             ImageNote::Pull { nonce, number } => {
                 turn.spawn(images.source.read(from, nonce, number), move |piece| Finished::Piece(from, piece))
             }
+            ImageNote::Stream { nonce, before, sends } => {
+                images.handle_stream(from, nonce, (before, sends), turn)
+            }
             ImageNote::Release { nonce, replayed } => {
                 if Pace::note(copy, from.node, replayed, env)
                     && let Some(leader) = leader
@@ -152,6 +155,11 @@ impl Replica {
             self.follow_map(turn);
         }
         if is_taken { bytes } else { 0 }
+    }
+
+    pub fn begin_streamed(&mut self, summary: Summary, is_blocked: bool, turn: &mut Turn) {
+        self.images.begin_streamed((&mut self.state, &mut self.tail), summary, is_blocked, turn);
+        self.follow_map(turn);
     }
 
     fn consent(&mut self, leader: Seat, (version, step, through): (Version, Step, Index), turn: &mut Turn) {

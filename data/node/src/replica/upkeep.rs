@@ -1,8 +1,9 @@
 //! A copy's work in the background: the duties that the scheduler allows it, and the results of its tasks.
 
+use countersign_types::ProcessId;
 use countersign_types::charter::Endorsed;
 use countersign_types::dispute::Settlement;
-use countersign_types::wire::replica::Body;
+use countersign_types::wire::replica::{Body, Summary};
 
 use super::copy::Replica;
 use super::scrubbing::Scrubbing;
@@ -146,8 +147,9 @@ impl Replica {
         Scrubbing { copy, comparison, leader: leader.as_deref_mut() }
     }
 
-    pub fn pull(&mut self, turn: &mut Turn) {
-        self.images.pull(&mut self.state, turn);
+    /// Gives a holder and the summary of a streamed image that is ready to [begin](Self::begin_streamed).
+    pub fn pull(&mut self, turn: &mut Turn) -> Option<(ProcessId, Box<Summary>)> {
+        self.images.pull(&mut self.state, turn)
     }
 
     /// Gives up its turn to take an image. It asks again in due course.

@@ -5,7 +5,8 @@
 //! operators can make an exception, for a `single_source` or a rebuilt range's `first_copy`.
 //!
 //! A copy that has fallen behind first tries to `catch_up` from the log. Otherwise it begins a `round`, in which each
-//! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls a piece or two at a time,
+//! voter's `source` freezes and hashes an image. One may `stream` it meanwhile, which counts only if it proves to be the image.
+//! Once there is `agreement`, the `receiver` pulls what is missing, a piece or two at a time,
 //! so it sets the rate, and its `sink` writes them. Then the copy replays the log from the image's index, while its leader keeps writers to a
 //! `pace`. The node's `intake` lets a few copies do this at a time.
 
@@ -25,3 +26,4 @@ pub mod single_source;
 pub mod sink;
 pub mod source;
 mod stager;
+pub mod stream;

@@ -1,4 +1,7 @@
 //! Pulling an image that has been agreed on. Each piece is checked against the manifest before it is written.
+//!
+//! It may begin with the [head](Head) that a stream has brought. That is proved by the manifest if it is the whole image, and
+//! otherwise with the first piece that follows it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,10 +11,11 @@ use countersign_types::disk::Store;
 use countersign_types::order::Seat;
 use countersign_types::sessions::{self, Replies};
 use countersign_types::wire::image::{ImageNote, Manifest, Offer, Piece};
-use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::wire::replica::{Body, Cursor, Summary};
 use countersign_types::{Hash, Millis, ProcessId, Span};
 
-use super::sink::{Installed, STAGED_FROM_PIECES, Sink, Sunk};
+use super::sink::{Installed, Sink, Sunk, WAITING_PIECES};
+use super::stream::Head;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -40,6 +44,8 @@ pub struct Receiver {
     fetch: Fetch,
     /// From the first piece on.
     sink: Option<Sink>,
+    /// Until the copy takes it on, or it proves false. With whether it has been proved.
+    head: Option<(Box<Head>, bool)>,
 }
 
 #[derive(Default)]
@@ -61,7 +67,50 @@ impl Receiver {
     pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
         let (cursor, link) = (Some(Cursor::START), manifest.hash);
         let (cheats, spared, replies, fetch) = Default::default();
-        Self { manifest, sources, cheats, spared, replies, nonce, cursor, link, fetch, sink: None }
+        Self {
+            manifest,
+            sources,
+            cheats,
+            spared,
+            replies,
+            nonce,
+            cursor,
+            link,
+            fetch,
+            sink: None,
+            head: None,
+        }
+    }
+
+    /// The first piece has been on its way since this time.
+    pub fn expect_first(&mut self, since: Millis) {
+        (self.fetch.asked, self.fetch.since) = (0..1, since);
+    }
+
+    /// To be called before any piece is asked for.
+    pub fn go_on_from(&mut self, head: Head) {
+        (self.cursor, self.fetch.asked) = (head.next.clone(), head.pieces()..head.pieces());
+        self.head = Some((Box::new(head), false));
+        if self.cursor.is_none() {
+            self.prove_head(Hash::default());
+        }
+    }
+
+    /// Starts afresh unless the head and this link make up the image. Either may be the false one, so no one is blamed.
+    fn prove_head(&mut self, link: Hash) {
+        if let Some((head, is_proved)) = &mut self.head
+            && head.hash_before(link) == self.manifest.hash
+        {
+            (*is_proved, self.link) = (true, link);
+        } else {
+            tracing::info!("a streamed image is not the agreed one, and is pulled again");
+            (self.head, self.cursor, self.fetch) = (None, Some(Cursor::START), Fetch::default());
+        }
+    }
+
+    /// The summary of a head that is ready to be taken on.
+    pub fn proved_summary(&self) -> Option<&Summary> {
+        self.head.as_ref().filter(|(_, is_proved)| *is_proved).map(|(head, _)| &head.summary)
     }
 
     /// A holder that hashed more slowly than the first two can take over from them.
@@ -89,12 +138,18 @@ impl Receiver {
 
     /// The copy has taken on the image's summary, which has these bounds.
     pub fn begin(&mut self, bounds: &Span) {
-        self.sink = Some(Sink::new(bounds.clone()));
+        self.sink = Some(match self.head.take() {
+            Some((head, _)) => {
+                self.replies = head.replies;
+                head.sink
+            }
+            None => Sink::new(bounds.clone()),
+        });
     }
 
     /// Begins to take the next of the rows that have come to the store.
     pub fn sink(&mut self, store: &mut dyn Store, env: &Env) -> Option<Task<Sunk>> {
-        let is_large = self.manifest.bytes >= (STAGED_FROM_PIECES * env.options.piece_bytes) as u64;
+        let is_large = self.manifest.bytes > (WAITING_PIECES * env.options.piece_bytes) as u64;
         self.sink.as_mut()?.next(is_large, store, env)
     }
 
@@ -117,6 +172,7 @@ impl Receiver {
         let is_awaited = piece.nonce == self.nonce
             && self.fetch.asked.contains(&piece.number)
             && self.cursor.is_some()
+            && !piece.is_unlinked()
             && self.sources.iter().any(|seat| seat.node == from);
         self.fetch.early.extend(is_awaited.then_some((piece.number, (from, piece))));
         is_awaited
@@ -125,6 +181,11 @@ impl Receiver {
     /// The next piece, if it has come and fits the manifest. One that has sent a false piece is asked no more.
     pub fn next_proved(&mut self) -> Option<Piece> {
         let number = self.fetch.asked.start;
+        if let Some((_, is_proved)) = &self.head {
+            let (_, piece) = self.fetch.early.get(&number).filter(|_| !is_proved)?;
+            self.prove_head(Piece::link(piece.contents_hash(), piece.rest));
+            return None;
+        }
         let (from, piece) = self.fetch.early.remove(&number).filter(|_| self.cursor.is_some())?;
         let is_true = piece.items.len() <= MAX_PIECE_BYTES
             && piece.summary.is_some() == (number == 0)
@@ -158,6 +219,7 @@ impl Receiver {
     }
 
     pub fn install(&mut self, sunk: Sunk, store: &mut dyn Store, env: &Env, out: &mut Actions) -> Installed {
-        self.sink.as_mut().map_or(Installed::Part, |sink| sink.finish(sunk, &self.spared, store, (env, out)))
+        let sink = self.sink.as_mut().or(self.head.as_mut().map(|(head, _)| &mut head.sink));
+        sink.map_or(Installed::Part, |sink| sink.finish(sunk, &self.spared, store, (env, out)))
     }
 }

@@ -105,6 +105,10 @@ impl Round {
         }
     }
 
+    pub fn asked(&self) -> impl Iterator<Item = Seat> {
+        self.answers.iter().map(|(seat, _)| *seat)
+    }
+
     pub fn asks(&self, seat: Seat) -> bool {
         self.answers.iter().any(|(other, _)| *other == seat)
     }
@@ -128,8 +132,12 @@ impl Round {
 
     pub fn note_choice(&mut self, Hold { nonce, at, .. }: Hold, env: &Env, out: &mut Actions) {
         if nonce == self.hold.nonce && self.hold.at.is_none() {
-            (self.hold.at, self.ask_at) = (at, 0);
-            self.ask(env, out);
+            self.hold.at = at;
+            // The leader has told the holders too. Thousands of small moves may be under way, so those tell them no sooner.
+            if self.hold.is_check {
+                self.ask_at = 0;
+                self.ask(env, out);
+            }
         }
     }
 
@@ -153,7 +161,12 @@ impl Round {
         env.now() - self.moved_at >= env.peers.patience(REACH_MS)
     }
 
-    fn offer_of(&self, seat: Seat) -> Offer {
+    /// Whether the last that any copy said was that its manifest is on its way.
+    pub fn is_promised_more(&self) -> bool {
+        self.answers.iter().any(|(_, answer)| matches!(answer, Some((Offer::Waiting | Offer::Hashing, _))))
+    }
+
+    pub fn offer_of(&self, seat: Seat) -> Offer {
         let answer = self.answers.iter().find(|(other, _)| *other == seat).and_then(|(_, answer)| *answer);
         answer.map_or(Offer::Waiting, |(offer, _)| offer)
     }
@@ -201,8 +214,7 @@ impl Round {
 
     /// Whether operators have named `source` the survivor of a range that has yet to get its second copy.
     fn begins_rebuild(&self, copy: &State, source: Seat, env: &Env) -> bool {
-        let asked = self.answers.iter().map(|(seat, _)| *seat);
-        let unborn = Voters::from_iter(asked.filter(|&seat| self.offer_of(seat) == Offer::Unborn));
+        let unborn = Voters::from_iter(self.asked().filter(|&seat| self.offer_of(seat) == Offer::Unborn));
         first_copy::is_survivor(copy, source, env)
             && self.hold.committed.term <= REBUILT_TERM
             && first_copy::has_not_begun(copy, &unborn, env)

@@ -16,10 +16,8 @@ use crate::action::Actions;
 use crate::env::Env;
 use crate::work::background::Task;
 
-/// An image of fewer pieces is small.
-pub const STAGED_FROM_PIECES: usize = 4;
-/// No more are asked for while the store is this many behind.
-const WAITING_PIECES: usize = 2;
+/// No more pieces are asked for while the store is this many behind. An image that has no more than that is small.
+pub const WAITING_PIECES: usize = 2;
 
 pub struct Sink {
     bounds: Span,
@@ -73,8 +71,7 @@ impl Sink {
     }
 
     pub fn has_room(&self, env: &Env) -> bool {
-        let pieces = if matches!(self.state, State::Undecided) { STAGED_FROM_PIECES } else { WAITING_PIECES };
-        self.waiting.iter().map(Vec::len).sum::<usize>() < pieces * env.options.piece_bytes
+        self.waiting.iter().map(Vec::len).sum::<usize>() < WAITING_PIECES * env.options.piece_bytes
     }
 
     /// The copy must own the image's keys. `is_large` says whether tables of its own are worth their cost.
@@ -93,9 +90,30 @@ impl Sink {
         }
     }
 
-    /// The node's own versions of disputed rows must stay, and a full disk has no room for what it cannot free.
+    /// The same for pieces that have yet to be proved, and so must not reach the store. It waits until they are many.
+    pub fn stage_unproved(&mut self, env: &Env) -> Option<Task<Sunk>> {
+        // A disk may be full for only a moment.
+        let is_large = !self.has_room(env) && self.until.is_some() && !env.local.disk_full;
+        match mem::replace(&mut self.state, State::Undecided) {
+            State::Undecided if is_large && self.may_stage(env) => return Some(self.look(env)),
+            State::Undecided if is_large => self.state = State::Installing(None),
+            State::Staging(stager) => return self.stage(stager, false, env),
+            other => self.state = other,
+        }
+        None
+    }
+
+    pub fn is_installing(&self) -> bool {
+        matches!(self.state, State::Installing(_))
+    }
+
+    /// The node's own versions of disputed rows must stay, even where one says that its row is absent.
+    fn has_versions(&self, env: &Env) -> bool {
+        env.local.versions.within(&self.bounds).next().is_some()
+    }
+
     fn may_stage(&self, env: &Env) -> bool {
-        !env.local.disk_full && env.local.versions.within(&self.bounds).next().is_none()
+        !env.local.disk_full && !self.has_versions(env)
     }
 
     fn spawn(
@@ -120,6 +138,7 @@ impl Sink {
         }
         let (pieces, until, bounds) = (mem::take(&mut self.waiting), self.until.clone(), self.bounds.clone());
         self.from = until.clone().unwrap_or(FIRST_UNSTAGED);
+        let may_link = !self.has_versions(env);
         Some(self.spawn(env, move |rows| {
             for items in pieces {
                 if !stager.add(&items, until.as_ref())? {
@@ -128,7 +147,9 @@ impl Sink {
             }
             Ok(match seals {
                 false => Outcome::Staged(stager),
-                true if stager::is_vacant(rows, &bounds)? && stager.staged.seal()? => Outcome::Sealed(stager),
+                true if may_link && stager::is_vacant(rows, &bounds)? && stager.staged.seal()? => {
+                    Outcome::Sealed(stager)
+                }
                 true => Outcome::Failed,
             })
         }))

@@ -1,7 +1,8 @@
 //! Holding images for other copies.
 //!
 //! A voter freezes a view of its store when it has applied exactly the index that was asked for, hashes the view, and
-//! then reads pieces from it on request. It keeps the entries after that index until the asker has replayed them.
+//! then reads pieces from it on request, unless it has sent them while it hashed.
+//! It keeps the entries after that index until the asker has replayed them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,13 +24,26 @@ use crate::storage::walk::{self, Size};
 use crate::work::background::Task;
 
 #[derive(Default)]
-pub struct Source(Vec<Held>);
+pub struct Source {
+    held: Vec<Held>,
+    /// At most one for each node.
+    wishes: Vec<Wish>,
+}
+
+/// What an asker has last said of its [stream](super::stream).
+struct Wish {
+    asker: Seat,
+    nonce: u64,
+    before: usize,
+    sends: bool,
+    until: Millis,
+}
 
 struct Held {
     asker: Seat,
     nonce: u64,
     is_check: bool,
-    /// The asker has asked for a piece, or replays the log.
+    /// The asker has asked for a piece or a stream, or replays the log.
     is_in_use: bool,
     until: Millis,
     /// The image's index, and later the last entry that the asker has replayed.
@@ -49,7 +63,11 @@ struct Image {
     /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
     pieces: Vec<(Cursor, Hash)>,
     bytes: u64,
-    is_hashed: bool,
+    /// Where the first piece begins that has not been hashed.
+    unhashed: Option<Cursor>,
+    is_hashing: bool,
+    /// How many pieces have been streamed.
+    sent: usize,
     reads: usize,
 }
 
@@ -63,13 +81,23 @@ struct Contents {
     _slot: Arc<()>,
 }
 
-/// Some more pieces of an image, what their rows come to, and where the next begins.
-pub struct Hashed(Arc<Contents>, Vec<(Cursor, Hash)>, u64, Option<Cursor>);
+/// Some pieces of an image.
+pub struct Hashed {
+    contents: Arc<Contents>,
+    pieces: Vec<(Cursor, Hash)>,
+    /// What their rows come to, and where the next begins.
+    bytes: u64,
+    next: Option<Cursor>,
+    /// The only one, if it is to be streamed.
+    kept: Option<Box<Piece>>,
+}
 
-pub enum Hashing {
-    GoesOn(Task<Hashed>),
-    /// The manifest for this asker and nonce is ready.
-    Ended(Seat, u64),
+/// What those lead to.
+pub struct Hashing {
+    pub asker: Seat,
+    pub nonce: u64,
+    pub streamed: Option<Box<Piece>>,
+    pub is_manifest_new: bool,
 }
 
 impl Contents {
@@ -110,16 +138,25 @@ impl Contents {
         Ok((Piece { range, summary, items, next: walked.next, ..Piece::default() }, walked.bytes as u64))
     }
 
-    fn hash(self: &Arc<Self>, from: Cursor) -> Task<Hashed> {
+    /// With `is_kept`, it reads one piece and keeps it.
+    fn hash(self: &Arc<Self>, from: Cursor, is_kept: bool) -> Task<Hashed> {
         let contents = self.clone();
         let hash = move |rows: &mut dyn Rows| {
-            let (mut pieces, mut bytes, mut next, mut buffer) = (Vec::new(), 0, Some(from), Vec::new());
-            while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
-                let (piece, more) = contents.read(rows, &from, buffer)?;
+            let (mut pieces, mut bytes, mut next) = (Vec::new(), 0, Some(from));
+            // Growing the buffer of a full piece would copy it twice over.
+            let is_later = next != Some(Cursor::START);
+            let mut last = Piece {
+                items: Vec::with_capacity(if is_later { contents.piece_bytes } else { 0 }),
+                ..Piece::default()
+            };
+            while let Some(from) =
+                next.take_if(|_| pieces.len() < if is_kept { 1 } else { PIECES_HASHED_AT_ONCE })
+            {
+                let (piece, more) = contents.read(rows, &from, last.items)?;
                 pieces.push((from, piece.contents_hash()));
-                (bytes, next, buffer) = (bytes + more, piece.next, piece.items);
+                (bytes, next, last) = (bytes + more, piece.next.clone(), piece);
             }
-            Ok(Hashed(contents, pieces, bytes, next))
+            Ok(Hashed { contents, pieces, bytes, next, kept: is_kept.then(|| Box::new(last)) })
         };
         Task::new(self.queue, hash).at(&self.view)
     }
@@ -139,26 +176,26 @@ fn with_lookups(scanned: &[u8], rows: &mut dyn Rows) -> Result<Vec<u8>, DiskErro
 
 impl Source {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.held.is_empty() && self.wishes.is_empty()
     }
 
     /// The last index that no asker needs to replay.
     pub fn pin(&self) -> Option<Index> {
-        self.0.iter().filter(|held| !held.is_check).map(|held| held.index).min()
+        self.held.iter().filter(|held| !held.is_check).map(|held| held.index).min()
     }
 
     pub fn holds_for(&self, asker: Seat) -> bool {
-        self.0.iter().any(|held| held.asker == asker && !held.is_check)
+        self.held.iter().any(|held| held.asker == asker && !held.is_check)
     }
 
     /// The next index at which the copy must stop applying, for [`Self::freeze`].
     pub fn next_stop(&self) -> Index {
-        let waiting = self.0.iter().filter(|held| matches!(held.stage, Stage::Waiting { .. }));
+        let waiting = self.held.iter().filter(|held| matches!(held.stage, Stage::Waiting { .. }));
         waiting.map(|held| held.index).fold(Index::MAX, Index::min)
     }
 
     fn find(&mut self, asker: Seat, nonce: u64) -> Option<&mut Held> {
-        self.0.iter_mut().find(|held| (held.asker, held.nonce) == (asker, nonce))
+        self.held.iter_mut().find(|held| (held.asker, held.nonce) == (asker, nonce))
     }
 
     /// Takes the asker's own word that this is its round. Returns the index that is held for it, if any.
@@ -166,7 +203,7 @@ impl Source {
     /// That word may be late, so one other round stays until it expires, if the asker has begun to take its image.
     pub fn renew(&mut self, asker: Seat, nonce: u64, is_check: bool, env: &Env) -> Option<Index> {
         let mut may_spare = true;
-        self.0.retain(|it| {
+        self.held.retain(|it| {
             (it.asker.node, it.is_check) != (asker.node, is_check)
                 || (it.asker, it.nonce) == (asker, nonce)
                 || (it.is_in_use && std::mem::take(&mut may_spare))
@@ -184,22 +221,24 @@ impl Source {
             return;
         };
         if self.find(asker, nonce).is_none()
-            && self.0.iter().filter(|it| (it.asker.node, it.is_check) == (asker.node, is_check)).count() < 2
+            && self.held.iter().filter(|it| (it.asker.node, it.is_check) == (asker.node, is_check)).count()
+                < 2
         {
             let piece_bytes =
                 (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
             let (until, stage) =
                 (env.now() + HOLD_MS, Stage::Waiting { piece_bytes, is_thorough: is_check && is_thorough });
-            self.0.push(Held { asker, nonce, is_check, is_in_use: false, until, index, stage });
+            self.held.push(Held { asker, nonce, is_check, is_in_use: false, until, index, stage });
         }
     }
 
     pub fn release(&mut self, asker: Seat, nonce: u64, replayed: Option<Index>, env: &Env) {
-        self.0.retain(|held| (held.asker, held.nonce) != (asker, nonce));
+        self.held.retain(|held| (held.asker, held.nonce) != (asker, nonce));
+        self.wishes.retain(|wish| (wish.asker, wish.nonce) != (asker, nonce));
         if let Some(index) = replayed {
             self.renew(asker, nonce, false, env);
             let until = env.now() + HOLD_MS;
-            self.0.push(Held {
+            self.held.push(Held {
                 asker,
                 nonce,
                 is_check: false,
@@ -211,14 +250,33 @@ impl Source {
         }
     }
 
+    pub fn wish(&mut self, asker: Seat, nonce: u64, (before, sends): (u32, bool), env: &Env) {
+        let earlier = self.wishes.extract_if(.., |it| it.asker.node == asker.node).next();
+        let earlier = earlier.filter(|it| (it.asker, it.nonce) == (asker, nonce));
+        // Notes may overtake each other.
+        let newest = earlier.map(|it| (it.before, it.sends)).filter(|it| it.0 > before as usize);
+        let (before, sends) = newest.unwrap_or((before as usize, sends));
+        let sent = self.image(asker, nonce).map_or(0, |image| image.sent);
+        // One note must not call for a whole image.
+        let before = if sends { before.min(sent + PULLED_AT_ONCE) } else { before };
+        self.wishes.push(Wish {
+            asker,
+            nonce,
+            before,
+            sends,
+            until: env.now() + env.peers.patience(REACH_MS),
+        });
+    }
+
     pub fn expire(&mut self, env: &Env) {
-        self.0.retain(|held| env.now() < held.until);
+        self.held.retain(|held| env.now() < held.until);
+        self.wishes.retain(|wish| env.now() < wish.until);
     }
 
     pub fn offer(&mut self, asker: Seat, nonce: u64) -> Offer {
         match self.find(asker, nonce).map(|held| &held.stage) {
             Some(Stage::Waiting { .. }) => Offer::Waiting,
-            Some(Stage::Frozen(image)) if !image.is_hashed => Offer::Hashing,
+            Some(Stage::Frozen(image)) if image.unhashed.is_some() => Offer::Hashing,
             Some(Stage::Frozen(image)) => Offer::Manifest(Manifest {
                 at: image.contents.summary.applied.index,
                 hash: image.pieces[0].1,
@@ -229,10 +287,9 @@ impl Source {
         }
     }
 
-    /// Freezes the images of the index that the copy has applied, and begins to hash them.
-    pub fn freeze(&mut self, copy: &State, store: &mut dyn Store, env: &Env) -> Vec<Task<Hashed>> {
-        let mut tasks = Vec::new();
-        self.0.retain_mut(|held| {
+    /// Freezes the images of the index that the copy has applied.
+    pub fn freeze(&mut self, copy: &State, store: &mut dyn Store, env: &Env) {
+        self.held.retain_mut(|held| {
             let Stage::Waiting { piece_bytes, is_thorough } = held.stage else { return true };
             if held.index > copy.applied() {
                 return true;
@@ -250,33 +307,65 @@ impl Source {
             // A new copy takes only what scans give, and makes its own tables of that.
             let queue = if held.is_check { Queue::Comparison } else { Queue::Image };
             let contents = Arc::new(Contents { view, summary, piece_bytes, is_thorough, queue, _slot });
-            tasks.push(contents.hash(Cursor::START));
-            let (is_checked, pieces) = (copy.is_checked(), Vec::new());
-            let image = Image { contents, is_checked, pieces, bytes: 0, is_hashed: false, reads: 0 };
-            held.stage = Stage::Frozen(Box::new(image));
+            held.stage = Stage::Frozen(Box::new(Image {
+                contents,
+                is_checked: copy.is_checked(),
+                pieces: Vec::new(),
+                bytes: 0,
+                unhashed: Some(Cursor::START),
+                is_hashing: false,
+                sent: 0,
+                reads: 0,
+            }));
             true
         });
-        tasks
     }
 
-    pub fn note_hashed(&mut self, Hashed(contents, pieces, bytes, next): Hashed) -> Option<Hashing> {
-        let (image, ended) = self.0.iter_mut().find_map(|held| match &mut held.stage {
+    /// Begins to hash or stream more of each image, as far as its asker lets it.
+    pub fn hash(&mut self) -> Vec<Task<Hashed>> {
+        let hash = |held: &mut Held| {
+            let Stage::Frozen(image) = &mut held.stage else { return None };
+            let is_its = |it: &&Wish| (it.asker, it.nonce) == (held.asker, held.nonce) && !held.is_check;
+            let wish = self.wishes.iter().find(is_its);
+            let (before, sends) = wish.map_or((usize::MAX, false), |it| (it.before, it.sends));
+            held.is_in_use |= wish.is_some();
+            let number = if sends { image.sent } else { image.pieces.len() };
+            // It may have hashed a piece before it was told to send that.
+            let from = image.pieces.get(number).map(|(from, _)| from).or(image.unhashed.as_ref());
+            let from = from.filter(|_| number < before && !image.is_hashing)?.clone();
+            image.is_hashing = true;
+            Some(image.contents.hash(from, sends))
+        };
+        self.held.iter_mut().filter_map(hash).collect()
+    }
+
+    pub fn note_hashed(
+        &mut self,
+        Hashed { contents, pieces, bytes, next, mut kept }: Hashed,
+    ) -> Option<Hashing> {
+        let (image, asker, nonce) = self.held.iter_mut().find_map(|held| match &mut held.stage {
             Stage::Frozen(image) if Arc::ptr_eq(&image.contents, &contents) => {
-                Some((image, Hashing::Ended(held.asker, held.nonce)))
+                Some((image, held.asker, held.nonce))
             }
             _ => None,
         })?;
-        image.pieces.extend(pieces);
-        image.bytes += bytes;
-        if let Some(from) = next {
-            return Some(Hashing::GoesOn(contents.hash(from)));
+        image.is_hashing = false;
+        if let Some(piece) = &mut kept {
+            (piece.nonce, piece.number, image.sent) = (nonce, image.sent as u32, image.sent + 1);
         }
-        image.pieces.iter_mut().rfold(Hash::default(), |rest, (_, hash)| {
-            *hash = Piece::link(*hash, rest);
-            *hash
-        });
-        image.is_hashed = true;
-        Some(ended)
+        let is_new = image.unhashed.as_ref() == Some(&pieces[0].0);
+        if is_new {
+            image.pieces.extend(pieces);
+            (image.bytes, image.unhashed) = (image.bytes + bytes, next);
+        }
+        let is_manifest_new = is_new && image.unhashed.is_none();
+        if is_manifest_new {
+            image.pieces.iter_mut().rfold(Hash::default(), |rest, (_, hash)| {
+                *hash = Piece::link(*hash, rest);
+                *hash
+            });
+        }
+        Some(Hashing { asker, nonce, streamed: kept, is_manifest_new })
     }
 
     fn image(&mut self, asker: Seat, nonce: u64) -> Option<&mut Image> {
@@ -285,8 +374,9 @@ impl Source {
 
     pub fn read(&mut self, asker: Seat, nonce: u64, number: u32) -> Option<Task<Box<Piece>>> {
         self.find(asker, nonce).into_iter().for_each(|held| held.is_in_use = !held.is_check);
-        let image =
-            self.image(asker, nonce).filter(|image| image.is_hashed && image.reads < PULLED_AT_ONCE)?;
+        let image = self
+            .image(asker, nonce)
+            .filter(|image| image.unhashed.is_none() && image.reads < PULLED_AT_ONCE)?;
         let (from, contents) = (image.pieces.get(number as usize)?.0.clone(), image.contents.clone());
         let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link).unwrap_or_default();
         // Growing the buffer of a full piece would copy it twice over.

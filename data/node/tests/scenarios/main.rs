@@ -54,6 +54,7 @@ mod stalls;
 mod stand_ins;
 mod stops;
 mod strangers;
+mod streams;
 mod tags;
 mod transactions;
 mod unnoticed;

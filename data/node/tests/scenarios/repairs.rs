@@ -171,7 +171,9 @@ fn writers_are_slowed_once_they_have_left_a_learner_much_to_replay_and_one_image
     cluster.lose(move |sent| {
         if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message {
             for note in notes.iter() {
-                if let Body::Image(ImageNote::Pull { nonce, .. }) = note.body {
+                if let Body::Image(ImageNote::Pull { nonce, .. } | ImageNote::Stream { nonce, .. }) =
+                    note.body
+                {
                     seen.borrow_mut().insert(nonce);
                 }
             }

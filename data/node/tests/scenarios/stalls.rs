@@ -21,7 +21,9 @@ fn pulls(cluster: &Cluster) -> usize {
     cluster
         .history
         .iter()
-        .filter(|it| has_note(it, |it| matches!(it, Body::Image(ImageNote::Pull { .. }))))
+        .filter(|it| {
+            has_note(it, |it| matches!(it, Body::Image(ImageNote::Pull { .. } | ImageNote::Stream { .. })))
+        })
         .count()
 }
 

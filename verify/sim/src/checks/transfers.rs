@@ -26,8 +26,8 @@ pub struct Transfers {
     sent: BTreeMap<u64, Vec<u32>>,
     /// Each holder's life when it first gave a round its manifest. It may restart even before that piece is sent.
     held: BTreeMap<(u64, ProcessId), u32>,
-    /// The copies that have just been given that piece, each with the index of its image before, and the round.
-    offered: Vec<(ProcessId, RangeId, Index, u64)>,
+    /// The rounds in which a copy has been given that piece, by the index of the image. It begins a streamed one only later.
+    offered: BTreeMap<(ProcessId, RangeId), BTreeMap<Index, u64>>,
     /// The copies that have begun an image in a calm, and do not yet vote with all of the log.
     open: BTreeMap<(ProcessId, RangeId), Begun>,
 }
@@ -50,25 +50,32 @@ impl World<'_> {
         self.transfers.sent.insert(nonce, self.processes.iter().map(|process| process.life).collect());
     }
 
-    pub fn note_first_piece(&mut self, node: ProcessId, range: RangeId, nonce: u64) {
+    pub fn note_first_piece(&mut self, node: ProcessId, range: RangeId, (nonce, at): (u64, Index)) {
         self.soundness.note_snapshot(node, range);
         let copy = self.process(node).node().and_then(|it| it.copy(range));
-        let offered = copy.map(|copy| (node, range, copy.imaged_at, nonce));
-        self.transfers.offered.extend(offered);
+        if copy.is_some_and(|copy| copy.imaged_at < at) {
+            self.transfers.offered.entry((node, range)).or_default().insert(at, nonce);
+        }
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
         let (Transfers { sent, held, offered, open }, processes) = (&mut self.transfers, &self.processes);
-        let offered = Vec::from_iter(offered.extract_if(.., |(at, ..)| *at == node));
+        let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
+        let has_moved_on = |&(_, range): &(_, RangeId), rounds: &mut BTreeMap<Index, u64>| {
+            copy(range).is_none_or(|copy| rounds.range(..=copy.imaged_at).next().is_some())
+        };
+        let begun = offered.extract_if((node, RangeId(0))..=(node, RangeId(!0)), has_moved_on);
+        let offered = Vec::from_iter(begun.filter_map(|((_, range), rounds)| {
+            copy(range).and_then(|copy| Some((range, *rounds.get(&copy.imaged_at)?, copy)))
+        }));
+        offered.iter().for_each(|(range, ..)| self.soundness.note_snapshot(node, *range));
         // Nodes that keep next to no missed entries, as no real one does, lose a copy again at its first late message.
         let keeps_entries = self.scenario.options.missed_bytes == Options::default().missed_bytes;
         if self.harm.storming || self.soundness.is_open() || !keeps_entries {
             open.clear();
             return Ok(());
         }
-        let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
-        for (_, range, before, nonce) in offered {
-            let Some(copy) = copy(range).filter(|copy| copy.imaged_at > before) else { continue };
+        for (range, nonce, copy) in offered {
             let voters = self.ranges.newest(range).unwrap_or(copy.shape).voters.iter().map(|seat| seat.node);
             let life = |at: usize| sent.get(&nonce).map_or(processes[at].life, |lives| lives[at]);
             let life = |id: ProcessId| held.get(&(nonce, id)).copied().unwrap_or(life(id.0.into()));

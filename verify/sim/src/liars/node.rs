@@ -299,7 +299,12 @@ impl World<'_> {
             Message::Replica(ReplicaMessage::Piece(mut piece))
                 if self.tells(Lie::Usurpation, "lie: false piece") =>
             {
-                piece.items.clear();
+                match self.random.random_range(0..4) {
+                    0 => piece.items.clear(),
+                    1 => piece.items.last_mut().into_iter().for_each(|byte| *byte ^= 1),
+                    2 => piece.next = None,
+                    _ => return None,
+                }
                 ReplicaMessage::Piece(piece).into()
             }
             Message::Feed(message) => self.twist_feed(message)?.into(),

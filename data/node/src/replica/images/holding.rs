@@ -114,27 +114,38 @@ impl Images {
     /// To be called whenever the copy has applied entries.
     pub fn freeze(&mut self, copy: &mut State, turn: &mut Turn) {
         if self.source.next_stop() <= copy.applied() {
-            let tasks = self.source.freeze(copy, turn.store, turn.env);
-            tasks.into_iter().for_each(|task| turn.spawn(Some(task), Finished::HashedImage));
+            self.source.freeze(copy, turn.store, turn.env);
+            self.hash(turn);
             // The followers are waiting to apply the same entry.
             copy.raft.announce_commit(turn.env, &mut turn.out.raft);
         }
     }
 
+    pub(super) fn hash(&mut self, turn: &mut Turn) {
+        self.source.hash().into_iter().for_each(|task| turn.spawn(Some(task), Finished::HashedImage));
+    }
+
+    pub fn handle_stream(&mut self, asker: Seat, nonce: u64, wish: (u32, bool), turn: &mut Turn) {
+        self.source.wish(asker, nonce, wish, turn.env);
+        self.hash(turn);
+        turn.out.need(Duty::TickLater);
+    }
+
     pub fn note_hashed(&mut self, copy: &State, hashed: Hashed, turn: &mut Turn) {
-        match self.source.note_hashed(hashed) {
-            Some(Hashing::GoesOn(task)) => turn.spawn(Some(task), Finished::HashedImage),
-            Some(Hashing::Ended(to, nonce)) => {
-                Self::offer(copy, (to, nonce), self.source.offer(to, nonce), turn)
-            }
-            None => {}
+        let Some(Hashing { asker, nonce, streamed, is_manifest_new }) = self.source.note_hashed(hashed)
+        else {
+            return;
+        };
+        streamed.into_iter().for_each(|piece| give(asker, piece, turn));
+        if is_manifest_new {
+            Self::offer(copy, (asker, nonce), self.source.offer(asker, nonce), turn);
         }
+        self.hash(turn);
     }
 
     pub fn send_piece(&mut self, to: Seat, piece: Box<Piece>, turn: &mut Turn) {
         self.source.finish_reading(to, piece.nonce);
-        turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
-        turn.out.push(Action::SendPiece(to.node, piece));
+        give(to, piece, turn);
     }
 
     pub fn give_missed(&self, copy: &State, to: Seat, nonce: u64, asked: Asked, turn: &mut Turn) {
@@ -161,4 +172,9 @@ impl Images {
         turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
         turn.out.send(to, Body::Missed { nonce, slice: slice.into(), hash });
     }
+}
+
+fn give(to: Seat, piece: Box<Piece>, turn: &mut Turn) {
+    turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
+    turn.out.push(Action::SendPiece(to.node, piece));
 }

@@ -2,6 +2,7 @@
 
 mod full;
 mod holding;
+mod streaming;
 
 use countersign_raft::{Environment, Index, Link, Position, Slice};
 use countersign_types::disk::Pressure;
@@ -31,6 +32,7 @@ use crate::transfer::sidelined::{self, Sidelined};
 use crate::transfer::single_source::Wait;
 use crate::transfer::sink::{Installed, Sunk};
 use crate::transfer::source::Source;
+use crate::transfer::stream::Stream;
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
 
@@ -39,6 +41,10 @@ pub struct Images {
     pub source: Source,
     catch_up: Option<Box<CatchUp>>,
     stage: Stage,
+    /// Only while it asks.
+    stream: Option<Box<Stream>>,
+    /// It has had streamed pieces since its last image. If those came to nothing, it asks for no more.
+    has_streamed: bool,
     need: Option<Box<Need>>,
     wait: Option<Box<Wait>>,
     sidelined: Option<Box<Sidelined>>,
@@ -134,6 +140,7 @@ impl Images {
 
     /// Ends any round that is under way.
     fn enter(&mut self, stage: Stage, turn: &mut Turn) {
+        self.stream = None;
         match std::mem::replace(&mut self.stage, stage) {
             Stage::Asking(round) | Stage::Pulling(round, _) | Stage::Replaying(round, _) => {
                 round.release(None, turn.out)
@@ -206,6 +213,7 @@ impl Images {
     pub fn tick(&mut self, copy: &mut State, turn: &mut Turn) {
         let (env, commit) = (turn.env, copy.raft.heard_commit());
         self.source.expire(env);
+        self.hash(turn);
         self.stand_aside(copy, turn);
         let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, env));
         self.follow_catch_up(copy, progress, turn);
@@ -252,12 +260,12 @@ impl Images {
         copy.report(Kind::RepairHeld, None, detail)
     }
 
-    /// It has its turn at the node's intake.
-    pub fn pull(&mut self, copy: &mut State, turn: &mut Turn) {
+    /// It has its turn at the node's intake. Gives the summary of a streamed image that it is ready to [take on](Self::begin_streamed).
+    pub fn pull(&mut self, copy: &mut State, turn: &mut Turn) -> Option<(ProcessId, Box<Summary>)> {
         let env = turn.env;
         let is_agreed = matches!(self.stage, Stage::Pulling(..));
         if self.stand_aside(copy, turn) || (is_agreed && self.goes_on_weighing(turn)) {
-            return;
+            return None;
         }
         self.catch_up.iter_mut().for_each(|catch_up| catch_up.pull(copy, env, turn.out));
         match &mut self.stage {
@@ -267,14 +275,21 @@ impl Images {
                 round.ask(env, turn.out);
                 self.enter(Stage::Asking(round), turn);
                 self.note_asked(env);
+                self.begin_stream(copy, turn);
                 turn.out.need(Duty::Tick);
             }
-            Stage::Pulling(_, receiver) => {
+            Stage::Asking(round) => self.stream.iter_mut().for_each(|it| it.allow(round, env, turn.out)),
+            Stage::Pulling(round, receiver) => {
+                if let Some(summary) = receiver.proved_summary() {
+                    let holder = round.manifests().find(|(_, it)| it.hash == receiver.manifest.hash);
+                    return Some((holder.map_or(env.me, |(seat, _)| seat.node), Box::new(summary.clone())));
+                }
                 receiver.ask(env, turn.out);
                 sink(receiver, turn);
             }
             _ => {}
         }
+        None
     }
 
     pub fn handle_offer(
@@ -329,8 +344,19 @@ impl Images {
         let permitted = self.permitted_source(copy, turn.env);
         let (env, Stage::Asking(round)) = (turn.env, &mut self.stage) else { return };
         let (manifest, leader) = (round.choose(copy, permitted, env), copy.leader(env));
-        if manifest.is_none() && round.goes_on(copy, env) {
-            return round.ask(env, turn.out);
+        self.stream.iter_mut().for_each(|stream| stream.tick(round, env, turn.out));
+        let stream = self.stream.as_deref();
+        let goes_on = match manifest {
+            Some(_) => stream.is_some_and(Stream::is_flowing),
+            None => round.goes_on(copy, env) || stream.is_some_and(|it| it.awaits_a_holder(round, env)),
+        };
+        if goes_on {
+            round.ask(env, turn.out);
+            // It has chosen the index itself.
+            if self.stream.take_if(|it| it.nonce != round.hold.nonce).is_some() {
+                self.begin_stream(copy, turn);
+            }
+            return;
         }
         if let Some(leader) = leader.filter(|_| agreement::differ(&round.words(copy, env))) {
             turn.out.send(leader, Body::Image(ImageNote::Differ));
@@ -355,8 +381,11 @@ impl Images {
         let mut sources = Vec::from_iter(
             round.manifests().filter(|(_, it)| it.hash == manifest.hash).map(|(seat, _)| seat),
         );
-        sources.sort_by_key(|seat| Some(*seat) != leader);
-        let receiver = Box::new(Receiver::new(round.hold.nonce, manifest, sources));
+        // And a stream's sender has been too slow or has lied, if anything is left to pull.
+        let sender = stream.map(|it| it.sender);
+        sources.sort_by_key(|seat| (Some(*seat) != sender, Some(*seat) != leader));
+        let mut receiver = Box::new(Receiver::new(round.hold.nonce, manifest, sources));
+        self.stream.take().into_iter().for_each(|it| it.hand_over(&mut receiver, round, turn.out));
         if let Stage::Asking(mut round) = std::mem::take(&mut self.stage) {
             // Manifests can overtake the leader's choice, and a new leader must not choose again.
             round.hold.at.get_or_insert(manifest.at);
@@ -379,60 +408,71 @@ impl Images {
                 && (self.is_pulling() || copy.latest().has_voter(from))
                 && verify::is_genuine_image(from, summary, turn.env, &mut turn.out.list)
         });
-        let permitted = self.permitted_source(copy, turn.env);
-        let Stage::Pulling(round, receiver) = &mut self.stage else { return false };
+        if self.stream.is_some() {
+            return is_genuine && self.handle_streamed(copy, from, piece, turn);
+        }
+        let Stage::Pulling(_, receiver) = &mut self.stage else { return false };
         turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
         if !receiver.admit(from, piece) {
             return false;
         }
         // One that has come early counts against the rate of repair too.
         let Some(mut piece) = receiver.next_proved() else { return true };
-        if let Some(summary) = piece.summary.take() {
-            // What let it take one source's image may have changed since it chose.
-            let chosen =
-                round.choose(copy, permitted, turn.env).filter(|it| it.hash == receiver.manifest.hash);
-            let is_chosen = chosen.map(|chosen| receiver.manifest = chosen).is_some();
-            // One of two that differ cannot overrule what this copy has committed.
-            let (at, commit) = (summary.applied, copy.raft.commit());
-            let is_contested = self.contested.0 == at.index
-                && round.contested(copy, turn.env).is_some()
-                && (at == commit || at.index > commit.index);
-            // Its move has not begun, or it has been removed, so it holds nothing up.
-            if is_chosen && summary.shape.members().all(|seat| seat != copy.raft.me()) {
-                self.need.iter_mut().for_each(|need| need.moved_at = turn.env.now());
-            }
-            if !is_genuine
-                || is_blocked
-                || !(is_chosen || is_contested)
-                || !is_needed(copy, tail, &summary, turn)
-            {
-                self.fail(copy, turn);
-                return false;
-            }
-            let is_sidelined = sidelined::explains(self.sidelined.as_deref(), copy, turn.env);
-            if is_sidelined && is_chosen && receiver.manifest.is_checked {
-                trash::erase(&copy.shape().span, turn.store, turn.env);
-            }
-            begin(copy, summary, receiver, turn);
-            self.wait.iter_mut().for_each(|wait| wait.last = copy.raft.log().last());
-            if !is_chosen {
-                copy.raft.keep_only_log(&mut turn.out.raft);
-                self.fail(copy, turn);
-                return false;
-            }
-            if !receiver.manifest.is_checked {
-                let detail =
-                    "it has taken data from the only copy that is left, and keeps what it had before";
-                turn.out.report(copy.report(Kind::SingleSource, turn.env.me, detail.into()));
-            }
+        let is_possible = is_genuine && !is_blocked;
+        if piece.summary.take().is_some_and(|it| !self.take_on((copy, tail), it, is_possible, turn)) {
+            return false;
         }
-        self.receive(copy, piece, turn);
+        self.receive(copy, Some(piece), turn);
         true
     }
 
-    fn receive(&mut self, copy: &mut State, piece: Piece, turn: &mut Turn) {
+    /// Begins the agreed image that has this summary, or ends the round. Returns whether its rows are wanted.
+    fn take_on(
+        &mut self,
+        (copy, tail): (&mut State, &mut Tail),
+        summary: Summary,
+        is_possible: bool,
+        turn: &mut Turn,
+    ) -> bool {
+        let permitted = self.permitted_source(copy, turn.env);
+        let Stage::Pulling(round, receiver) = &mut self.stage else { return false };
+        // What let it take one source's image may have changed since it chose.
+        let chosen = round.choose(copy, permitted, turn.env).filter(|it| it.hash == receiver.manifest.hash);
+        let is_chosen = chosen.map(|chosen| receiver.manifest = chosen).is_some();
+        // One of two that differ cannot overrule what this copy has committed.
+        let (at, commit) = (summary.applied, copy.raft.commit());
+        let is_contested = self.contested.0 == at.index
+            && round.contested(copy, turn.env).is_some()
+            && (at == commit || at.index > commit.index);
+        // Its move has not begun, or it has been removed, so it holds nothing up.
+        if is_chosen && summary.shape.members().all(|seat| seat != copy.raft.me()) {
+            self.need.iter_mut().for_each(|need| need.moved_at = turn.env.now());
+        }
+        if !is_possible || !(is_chosen || is_contested) || !is_needed(copy, tail, &summary, turn) {
+            self.fail(copy, turn);
+            return false;
+        }
+        let is_sidelined = sidelined::explains(self.sidelined.as_deref(), copy, turn.env);
+        if is_sidelined && is_chosen && receiver.manifest.is_checked {
+            trash::erase(&copy.shape().span, turn.store, turn.env);
+        }
+        begin(copy, summary, receiver, turn);
+        self.wait.iter_mut().for_each(|wait| wait.last = copy.raft.log().last());
+        if !is_chosen {
+            copy.raft.keep_only_log(&mut turn.out.raft);
+            self.fail(copy, turn);
+            return false;
+        }
+        if !receiver.manifest.is_checked {
+            let detail = "it has taken data from the only copy that is left, and keeps what it had before";
+            turn.out.report(copy.report(Kind::SingleSource, turn.env.me, detail.into()));
+        }
+        true
+    }
+
+    fn receive(&mut self, copy: &mut State, piece: Option<Piece>, turn: &mut Turn) {
         let Stage::Pulling(round, receiver) = &mut self.stage else { return };
-        round.hold.pulled_bytes += receiver.receive(piece, turn.env) as u64;
+        round.hold.pulled_bytes += piece.map_or(0, |piece| receiver.receive(piece, turn.env)) as u64;
         if !copy.summary.sessions.take_back(std::mem::take(&mut receiver.replies)) {
             return self.fail(copy, turn);
         }
@@ -443,14 +483,14 @@ impl Images {
     }
 
     pub fn install(&mut self, copy: &mut State, sunk: Sunk, turn: &mut Turn) {
-        let Stage::Pulling(_, receiver) = &mut self.stage else { return };
+        let Stage::Pulling(_, receiver) = &mut self.stage else { return self.note_staged(copy, sunk, turn) };
         match receiver.install(sunk, turn.store, turn.env, turn.out) {
             Installed::Part if turn.store.pressure() == Pressure::Low => sink(receiver, turn),
             Installed::Image => {
                 if let Stage::Pulling(round, receiver) = std::mem::take(&mut self.stage) {
                     let replay = Replay::new(receiver.manifest.at, round.began_at, turn.env.now());
                     (self.stage, self.failures) = (Stage::Replaying(round, Box::new(replay)), 0);
-                    (self.need, self.wait) = (None, None);
+                    (self.need, self.wait, self.has_streamed) = (None, None, false);
                 }
                 self.sidelined = None;
                 tracing::info!(range = copy.range().0, "image taken");
