@@ -66,12 +66,14 @@ pub struct Call {
     pub plan: Plan,
     /// Its doubted ranges have just answered, so its next attempt need not probe them.
     pub has_probed: bool,
+    pub has_watches: bool,
 }
 
 impl Call {
     /// Refuses a command that breaks a limit, as far as can be told without its rows.
     pub fn new(client: Client, command: Command, heat: &mut Heat) -> Result<Box<Self>, String> {
         Ok(Self {
+            has_watches: !command.watches().is_empty(),
             plan: Plan::new(command, client.since, heat)?,
             clients: smallvec![client],
             has_probed: false,
@@ -84,7 +86,13 @@ impl Call {
         let (clients, ops): (SmallVec<_>, Vec<_>) = members.into_iter().unzip();
         let since = clients.iter().map(|it: &Client| it.since).min().expect("it has a member");
         let ops = ops.into_iter().flatten().collect();
-        Self { plan: Plan::at(home.clone(), ops, since, heat), clients, has_probed: false }.into()
+        Self {
+            plan: Plan::at(home.clone(), ops, since, heat),
+            clients,
+            has_probed: false,
+            has_watches: false,
+        }
+        .into()
     }
 
     pub fn into_members(self) -> impl Iterator<Item = Member> {
@@ -118,7 +126,7 @@ impl Call {
 
     /// Names the [line](crate::lines) in which it may wait.
     pub fn line(&self) -> Option<u64> {
-        self.plan.contended.as_ref().map(|key| FixedState::default().hash_one((&self.plan.home, key)))
+        self.plan.contended.as_ref().map(|key| FixedState::default().hash_one((&self.plan.home, key)) | 1)
     }
 
     /// If it locks keys of so many tags for itself alone: the hash of each.

@@ -6,6 +6,7 @@
 //! So the keys of a blocked attempt count as *jammed* for a while, and all commands that name any such key share one
 //! [line](crate::lines). A driver then has a single transaction contending for them, which makes many payments each time that it
 //! has its locks. Commands that need a tag which is *stuck* share another line, since they would hold up the first for nothing.
+//! One with watches cannot run with others, so those take turns in a line for each such key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -17,11 +18,12 @@ use crate::attempt::Attempt;
 use crate::call::Call;
 use crate::limits::{JAM_LASTS_MS, JAMMED_AFTER_MS, STUCK_AFTER_MS};
 
+/// The lines of jams have even names, and all others odd ones.
 const JAMMED_LINE: u64 = 0;
-const STUCK_LINE: u64 = 1;
+const STUCK_LINE: u64 = 2;
 
 pub fn is_shared(line: u64) -> bool {
-    line <= STUCK_LINE
+    line.is_multiple_of(2)
 }
 
 /// By hash, with the time at which each stops counting.
@@ -63,13 +65,14 @@ impl Jams {
         }
     }
 
-    /// The line that a call must wait in, if it is one of those two.
+    /// The line that a call must wait in, if it needs anything that is jammed.
     pub fn line(&self, call: &Call) -> Option<u64> {
-        if !self.tags.is_empty() && call.plan.tags().any(|tag| self.tags.contains_key(&hash(tag))) {
-            Some(STUCK_LINE)
-        } else {
-            (!self.keys.is_empty() && call.keys().any(|key| self.keys.contains_key(&hash(key))))
-                .then_some(JAMMED_LINE)
+        if self.keys.is_empty() {
+            return None;
         }
+        let stuck = call.plan.tags().map(hash).filter(|tag| self.tags.contains_key(tag)).min();
+        let jammed = || call.keys().map(hash).filter(|key| self.keys.contains_key(key)).min();
+        let (name, line) = stuck.map(|tag| (tag, STUCK_LINE)).or_else(|| Some((jammed()?, JAMMED_LINE)))?;
+        Some(if call.has_watches { name & !1 } else { line })
     }
 }

@@ -385,8 +385,8 @@ impl Driver {
             }
         };
         // One that needs a range which is down would hold up the others.
-        let line = call.line().filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
-        let line = line.map(|own| self.jams.line(&call).unwrap_or(own));
+        let line = self.jams.line(&call).or_else(|| call.line());
+        let line = line.filter(|_| !call.plan.tags().any(|tag| ranges.is_doubted(tag)));
         let first = if let Some(line) = line { self.lines.join(line, call) } else { Some(call) };
         self.due.extend(first.map(|call| (call, line)));
     }

@@ -75,7 +75,7 @@ impl Lines {
         };
         // Those whose time is up are about to be refused, and must not take others with them.
         let has_time = |call: &Call| call.most_urgent().has_time(now_ms);
-        let alike = calls.iter().take_while(|it| has_time(it) == has_time(&calls[0]));
+        let alike = calls.iter().take_while(|it| !it.has_watches && has_time(it) == has_time(&calls[0]));
         let mut tags = BTreeSet::new();
         let count = alike.map(|it| it.size(&mut tags)).take_while(fits).count().max(1);
         calls.range(..count).for_each(|call| _ = self.callers.remove(&call.clients[0].tag));

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use countersign_types::RangeId;
-use countersign_types::command::Route;
+use countersign_types::command::{Mark, Route};
 use countersign_types::machine::TICK_MS;
+use countersign_types::{Bytes, RangeId};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
@@ -36,8 +36,10 @@ struct Crowd {
     links: BTreeMap<ProcessId, Link>,
     delay_ms: Millis,
     legs: usize,
-    /// One leg in three is of so many customers, unless it is 0.
-    busy_customers: u32,
+    /// How many legs in three are of the busy customers, and how many of those there are.
+    busy: (u32, u32),
+    /// Of each payment.
+    watches: Vec<(Bytes, Mark)>,
     random: Random,
     payments: Vec<Payment>,
 }
@@ -63,12 +65,21 @@ impl Crowd {
         let link = || Link { queue: VecDeque::new(), writes_per_tick: WRITES_PER_TICK, credit: 0 };
         let links = cluster.with_role(Role::Node).into_iter().map(|node| (node, link())).collect();
         let random = Random::seed_from_u64(seed);
-        Self { cluster, links, delay_ms: 0, legs: 2, busy_customers: 0, random, payments: Vec::new() }
+        Self {
+            cluster,
+            links,
+            delay_ms: 0,
+            legs: 2,
+            busy: (0, 0),
+            watches: Vec::new(),
+            random,
+            payments: Vec::new(),
+        }
     }
 
-    fn customer(&mut self) -> countersign_types::Bytes {
-        let is_busy = self.busy_customers > 0 && self.random.random_ratio(1, 3);
-        let number = self.random.random_range(0..if is_busy { self.busy_customers } else { u32::MAX });
+    fn customer(&mut self) -> Bytes {
+        let is_busy = self.random.random_ratio(self.busy.0, 3);
+        let number = self.random.random_range(0..if is_busy { self.busy.1 } else { u32::MAX });
         bytes(&format!("k{:09}-{number}", number as usize % self.cluster.map().range_count()))
     }
 
@@ -79,8 +90,12 @@ impl Crowd {
         let nodes = keys.iter().filter_map(|key| self.cluster.router(tag % 2).likely_leader(key)).collect();
         let steps =
             keys.into_iter().map(|key| Step { key, kind: StepKind::Adjust { delta: 1, floor: Some(0) } });
+        let mut command = atomic(Vec::from_iter(steps));
+        if !self.watches.is_empty() {
+            command = Command::Atomic { watches: self.watches.clone(), ops: command.ops().to_vec() };
+        }
         self.payments.push(Payment { ranges, nodes, sent_ms: now.steady_ms, result: None });
-        self.cluster.dispatcher(tag % 2).submit_across(now, tag as u64, atomic(Vec::from_iter(steps)));
+        self.cluster.dispatcher(tag % 2).submit_across(now, tag as u64, command);
     }
 
     /// Returns the numbers of the payments that it has offered.
@@ -167,12 +182,23 @@ fn at_three_times_the_peak_most_of_the_peak_is_served_and_the_rest_refused_soon(
     Crowd::new(3, 1).bears_overload(PEAK_PER_TICK);
 }
 
-/// Without the lines for jammed keys, hundreds of payments wait for each other's locks, and under a third of the peak is served.
+/// Without the lines for jammed keys, hundreds of payments wait for each other's locks, and go on doing so after the overload.
 #[test]
 fn half_of_the_peak_is_served_though_most_payments_need_some_of_a_few_customers() {
-    let mut crowd = Crowd { legs: 4, busy_customers: 50, ..Crowd::new(3, 2) };
+    let mut crowd = Crowd { legs: 4, busy: (1, 50), ..Crowd::new(3, 2) };
     let (during, most) = crowd.overload(PEAK_PER_TICK / 2);
     assert!(2 * during.served >= most, "{during:?}");
+}
+
+#[test]
+fn overload_is_borne_when_payments_of_busy_customers_have_watches_and_cannot_run_together() {
+    let mut crowd = Crowd { legs: 2, busy: (3, 20), ..Crowd::new(3, 6) };
+    let key = bytes("never written");
+    let Ok(Reply::Mark(mark)) = crowd.cluster.ask(0, Command::Watch { keys: vec![key.clone()] }) else {
+        panic!()
+    };
+    crowd.watches = vec![(key, mark)];
+    crowd.bears_overload(PEAK_PER_TICK / 3);
 }
 
 /// Each node must have 400 writes on their way to be kept busy.
