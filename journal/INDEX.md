@@ -60,6 +60,7 @@
 
 - [A backlog of payments with busy customers](decisions/a-backlog-of-payments.md). Batches that overlap gather behind the widest one, which doubles their rate.
 - [An access log that holds](decisions/a-log-that-holds.md). A command is logged before it is queued, or refused.
+- [Admitting payments by measured delay](decisions/admission.md). A command across tags waits in its router, with no lock, until its nodes have room.
 - [Atomic or refused](decisions/atomic-or-refused.md). `MGET`, `EXISTS` and `DEL` no longer run a key at a time past the limits. They get an error that names the way round.
 - [Declined payments, and an account that never fills](decisions/declined-and-settled.md). A refusal is noted before it is reported, and a busy account has a tag for each minute.
 - [Deleting a span under an open snapshot](decisions/deleting-spans.md). Old values are copied aside first, and then the span goes at once.
