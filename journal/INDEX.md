@@ -198,6 +198,7 @@
 - [A node that is slow, but not down](decisions/slow-nodes.md). A node compares its own lag with its peers'.
 - [Owners and leases for snapshots](decisions/snapshot-leases.md). The owner is in the token, and a backup renews an hour's lease.
 - [One moment of the whole cluster](decisions/the-cut.md). Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values.
+- [Deposits on a loop of their own, and on two disks](decisions/the-desk.md). An approver's desk answers deposits whatever its votes do, and syncs them first. Why a write needs three receipts and two disks, and what paces the messages.
 - [The feed's archive](decisions/the-feeds-archive.md). A chain of signed manifests, one writer chosen by Paxos on the store itself, and a stream that keeps nothing for its readers.
 - [The hot path, rebuilt once](decisions/the-hot-path.md). The budget, what each step gained, and what is left.
 - [A range's clock](decisions/the-ranges-clock.md). It moves only by ticks that two voters sign, so no one node ends an id early.
@@ -233,6 +234,11 @@
 - [Three sites](decisions/three-sites.md). Each site's share of a range follows from the charter alone, and a lost site's nodes do not die unasked.
 - [Users in the command log](decisions/users-in-the-log.md). Routers log records as nodes do, and hold a purge until its user is on disk.
 - [Changing the rules without breaking old logs](decisions/versions-of-the-rules.md). The charter names the rules in force.
+
+## Decisions: trust
+
+- [Any two sets of approvers that let a node go on must meet](decisions/quorums-that-meet.md). Failover needs three approvers, or the two that a site's loss leaves. It no longer works without them, and a liar beside a cut link loses nothing.
+- [A copy remembers how far it has spoken ahead of its disk](decisions/speaking-ahead-of-the-disk.md). A term or a note that a crash took could hide the next start's deposits. Three cures cost service or broke something, and the fourth is a line on the page.
 
 ## Measurements
 

@@ -59,6 +59,8 @@ We first let a later term's deposit replace an earlier one. That lost a write, s
 
 ## What is left
 
+This was so until [quorums had to meet](quorums-that-meet.md), and approvers [synced their deposits](the-desk.md).
+
 L lies, and B and C are honest.
 
 | Run | B, a router and two approvers | C, a router and the other two | L |

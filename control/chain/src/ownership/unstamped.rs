@@ -59,7 +59,12 @@ pub(super) fn examine(folder: &dyn DataFolder, start: &Start, unstamped: &[Part]
     if is_approvers && role != Some(Role::Approver) {
         return Err(start.other_member("an approver"));
     }
-    if unstamped != [Part::Files] && role != Some(Role::Node) {
+    // An approver of today's has a log too, and may have lost its stamps.
+    if role == Some(Role::Approver) && unstamped.contains(&Part::Wal) && !unstamped.contains(&Part::Store) {
+        if !is_approvers {
+            return Err(ClaimError::Unproven("its write-ahead log may be a storage node's"));
+        }
+    } else if unstamped != [Part::Files] && role != Some(Role::Node) {
         return Err(start.other_member("a storage node"));
     }
 

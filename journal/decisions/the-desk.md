@@ -1,0 +1,66 @@
+# Deposits on a loop of their own, and on two disks
+
+> **The data path.** An approver's desk answers deposits whatever its votes do, and syncs them first. Why a write needs three receipts and two disks, and what paces the messages.
+
+**Problem.** While a rack of 450 nodes is out, 30,000 writes a second make 60,000 [deposits](deposits.md). Three things were wrong.
+
+- Nodes shared 24,000 messages a second, so each sent one in 20 ms. With a charter that long, write p99 beside a lost node was 44 ms, where a short one had 3.
+- Approvers took deposits on the loop that syncs votes, orders repairs and answers `status`. With one approver down, 100 ms syncs at a second made p99 360 ms. Killing that one cured it.
+- They saved the whole depot in the background, less often as it grew: every 4.6 s after a rack's loss, and 37 s after a site's. A power cut took all that they had acknowledged since.
+
+**The limit.** A write must be known to a party that outlasts its depositor, so it costs one round trip, and one sync at the far end.
+
+## Where the depot runs
+
+| Option | Verdict |
+|---|---|
+| A port of its own | It changes the charter, every firewall and the upgrade |
+| One loop, with every sync of votes and blocks made asynchronous | It rewrites voting, and `status` and replays would still hold the loop |
+| The depot on a second thread, behind the loop that has the sockets | The sockets' loop is the one that stalls |
+| **The sockets stay with the depot, and all else moves to a second thread** | Chosen. No address or message changes |
+
+The two talk only by `Errand` and `News`, so the simulator runs both in one thread, and a scenario can hold one of them up. Each key has a queue of its own at the second loop, of 8 MB at most, since TCP no longer pushes back.
+
+The depot has the same write-ahead log as a node, which syncs once for all that has come. The approver's lists would take two syncs for a record, and share a lock with the votes. To trim the log, the desk logs every parcel again, a thousand deposits at each tick.
+Shelving a deposit is two lookups in hash tables. It was some ten in trees, and a copy of the parcel.
+
+Until operators sign the upgrade, the log stays empty and the old file is saved as before, so that an approver can go back.
+
+## How few synced receipts
+
+A later claim by the peer is granted by some [quorum](quorums-that-meet.md). It must be refused, so that quorum must hold an approver that is honest and remembers.
+
+| Against | It takes |
+|---|---|
+| One lying approver | Three receipts. A quorum of three then has two of them |
+| A power cut at all approvers | A disk in every quorum. One is too few, since the other three are a quorum. Two do, unless the other two may go on by themselves |
+| Both at once | Three disks |
+
+Three disks would put the slowest of them in every write while one approver is down, and with a shared sync a write can wait for two of its syncs. So an approver answers once, after its sync, and all three receipts are usually from disks.
+Only when a sync takes over 4 ms does it first say `Held`, and the node then goes on with two disks and that word.
+
+**What that leaves.** A write can be lost if a node lies, an approver lies, the depositor fails, and a second approver crashes within a slow sync. The last alone used to take up to 37 s.
+And if one site has two approvers, and one of the other two is down and the last is slow, writes wait for that disk: one and a half syncs on average, and two at most.
+
+## One sync and one round trip
+
+Counting messages in a scenario showed two of each, and then a third and a fourth sync once approvers had theirs.
+
+| A write waited for | Cure |
+|---|---|
+| The follower's deposit, and only then the leader's. The follower kept its acknowledgment for up to 10 ms, to share a packet with its confirmations | It sends that at once beside a voter that is out. That costs a packet |
+| Each node's own record of the deposit, before that could leave | The record is synced while the deposit is on its way, and both must be there before the write passes. A deposit still waits if its *entries* are not synced, since it would [outrank the next start's](speaking-ahead-of-the-disk.md) |
+
+The disk's mark that goes with a deposit now covers its entries, and not that record. So a disk that goes back to the instant between the two, at its node's very last deposit, is not found old. It has lost no entry.
+
+## The pace
+
+| Option | Verdict |
+|---|---|
+| A share of a fixed rate | It was the fault. A larger one would fill the approvers |
+| A fixed number in flight | Over a long round trip they all leave at once, and the next deposit waits for the whole of it |
+| **Gather for as long as receipts take beyond their best,** and never while nothing is in flight | Chosen. With room to spare that is no time at all |
+
+Only the last was built. The gap is at most 20 ms, which was the ration. In the scenario, 40 writes take 30 messages while receipts are prompt, and 2 once they take 40 ms.
+
+FIGURES
