@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 14] = [
+const GROUPS: [&[&str]; 15] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -50,6 +50,7 @@ const GROUPS: [&[&str]; 14] = [
     &["replay-statements", "fickle-node"],
     &["forked-range", "denied-write"],
     &["false-refusal"],
+    &["cross-cell", "kill-cell"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -121,6 +122,16 @@ fn data_outlasts_a_stolen_quorum_and_an_epoch_recovers() {
 #[test]
 fn nothing_is_refused_unreported_or_stalls_approvers_or_fills_the_log() {
     rehearse(default_cluster(), GROUPS[7], &[]);
+}
+
+#[test]
+fn ranges_can_neither_be_drawn_into_a_cell_nor_gathered_on_its_survivors() {
+    let arguments = vec!["--cell-size=10".into()];
+    rehearse(
+        Cluster::start(Spec { nodes: 20, racks: 5, ranges: 256, arguments, ..Spec::default() }),
+        GROUPS[14],
+        &[],
+    );
 }
 
 #[test]

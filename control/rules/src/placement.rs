@@ -174,6 +174,9 @@ impl<'a> Placement<'a> {
         narrowed: impl Fn(&Nodes, Refusal) -> Result<(), Refusal>,
     ) -> Result<Nodes, Refusal> {
         let (layout, is_due) = (self.shares.layout, cause != Cause::Balance);
+        if cause == Cause::Stray && !remove.is_none_or(|node| self.is_first_to_leave(node)) {
+            return narrowed(&Nodes::new(), Refusal::OverPairCap).map(|()| Nodes::new());
+        }
         let has_skipped_learner = self.range.skipped().iter().any(|&node| self.range.seat_of(node).is_none());
         let mut nodes;
         if layout.rules >= RulesVersion::V2 && has_skipped_learner {
@@ -183,6 +186,8 @@ impl<'a> Placement<'a> {
             narrowed(&self.window, Refusal::OutsideWindow)?;
             nodes = self.spread(self.window.clone(), remove);
             narrowed(&nodes, Refusal::SharedRack)?;
+            nodes = self.apart_across_cells(nodes, remove);
+            narrowed(&nodes, Refusal::OverPairCap)?;
             nodes = self.within_cap(nodes, is_due);
             narrowed(&nodes, Refusal::OverCap)?;
             nodes = self.within_pair_cap(nodes, remove, is_due);
@@ -202,8 +207,7 @@ impl<'a> Placement<'a> {
     fn despite_skips(&self, remove: Option<ProcessId>, cause: Cause) -> Nodes {
         let (layout, mut passed) = (self.shares.layout, self.range.skipped());
         let without = |passed: &[ProcessId]| self.spread(layout.window(self.range.seed, passed), remove);
-        let capped =
-            |nodes, may_pass| self.within_pair_cap(self.within_cap(nodes, may_pass), remove, may_pass);
+        let capped = |nodes, may_pass| self.within_caps(nodes, remove, may_pass);
 
         let stalled_voters: Nodes = self.range.nodes().filter(|node| passed.contains(node)).collect();
         let (nearest, mut left) =
@@ -249,7 +253,7 @@ impl<'a> Placement<'a> {
         while are_held(&next) && passed.len() < MAX_PASSED_OVER {
             passed.extend(next);
             next = self.spread(layout.window(self.range.seed, &passed), remove);
-            next = self.within_pair_cap(self.within_cap(next, true), remove, true);
+            next = self.within_caps(next, remove, true);
         }
         next
     }
@@ -284,6 +288,38 @@ impl<'a> Placement<'a> {
             both => both,
         };
         self.healthy.iter().all(|&other| count(other) <= count(node))
+    }
+
+    fn within_caps(&self, nodes: Nodes, remove: Option<ProcessId>, may_pass: bool) -> Nodes {
+        self.within_pair_cap(
+            self.within_cap(self.apart_across_cells(nodes, remove), may_pass),
+            remove,
+            may_pass,
+        )
+    }
+
+    /// How many ranges two nodes share across cells.
+    fn shared_across(&self, a: ProcessId, b: ProcessId) -> u32 {
+        let layout = self.shares.layout;
+        if layout.cell_of(a) == layout.cell_of(b) { 0 } else { self.shares.in_common(a, b) }
+    }
+
+    /// On its way to another cell a range has voters in both, and two liars among them could keep it. So the voter that
+    /// already shares most with the new window leaves first.
+    fn is_first_to_leave(&self, node: ProcessId) -> bool {
+        let shared = |voter| self.window.iter().map(|&to| self.shared_across(voter, to)).sum::<u32>();
+        let mut strays = self.healthy.iter().filter(|voter| !self.window.contains(voter));
+        !self.shares.layout.has_cells() || strays.all(|&other| shared(other) <= shared(node))
+    }
+
+    /// For the same reason the copy goes to a node that shares least with the voters that stay. That comes before a node's
+    /// cap, since a liar that sheds its own copies leaves every other node of its cell at theirs.
+    fn apart_across_cells(&self, nodes: Nodes, remove: Option<ProcessId>) -> Nodes {
+        if !self.shares.layout.has_cells() {
+            return nodes;
+        }
+        let staying = || self.healthy.iter().filter(|&&voter| Some(voter) != remove);
+        least(nodes, true, |node| staying().map(|&voter| self.shared_across(node, voter)).max().unwrap_or(0))
     }
 
     fn within_cap(&self, nodes: Nodes, may_pass: bool) -> Nodes {

@@ -109,7 +109,7 @@ pub fn print(size: Size, plan: Plan) {
 mod tests {
     use super::*;
 
-    const SIZE: Size = Size { nodes: 24, racks: 8, sites: 0, ranges: 1, seed: 1, rules: 2 };
+    const SIZE: Size = Size { nodes: 24, racks: 8, sites: 0, cell_size: None, ranges: 1, seed: 1, rules: 2 };
     const YEAR: Plan = Plan { days: 365, keep: 38, ranges_per_day: 1, spare_one_in: 0, seeds: 1 };
 
     #[test]
@@ -120,8 +120,13 @@ mod tests {
 
     #[test]
     fn after_a_year_the_count_of_ranges_follows_the_live_data() {
-        let Outcome { live, most_ranges, merges, .. } = run(SIZE, YEAR);
-        // Each split leaves half a full range behind.
-        assert!(most_ranges as f64 <= 2.2 * live && merges > 600, "{most_ranges} ranges, {merges} merges");
+        for rules in [2, 7] {
+            let Outcome { live, most_ranges, merges, .. } = run(Size { rules, ..SIZE }, YEAR);
+            // Each split leaves half a full range behind.
+            assert!(
+                most_ranges as f64 <= 2.2 * live && merges > 600,
+                "{most_ranges} ranges, {merges} merges"
+            );
+        }
     }
 }

@@ -20,6 +20,7 @@ use countersign_testbed::Testbed;
 use countersign_types::order::{Cause, Order, Statement, Task};
 use countersign_types::{ProcessId, RangeId, Role};
 
+use crate::FULL_SIZE_RANGES;
 use crate::exposure::{Owned, VALUABLE};
 
 /// The phases repeat this often. Days count from the start of each cycle.
@@ -51,6 +52,7 @@ pub struct Attacker {
     pub tactics: Tactics,
     pub backlog: Backlog,
     owned: Owned,
+    first_ranges: usize,
     day: u32,
     filling: bool,
     /// The ranges that it wants more of, best first, and the live nodes and ranges that there were then.
@@ -61,10 +63,11 @@ pub struct Attacker {
 }
 
 impl Attacker {
-    pub fn new(owned: Owned, tactics: Tactics) -> Self {
+    pub fn new(owned: Owned, tactics: Tactics, first_ranges: usize) -> Self {
         Self {
             tactics,
             owned,
+            first_ranges,
             backlog: Backlog::default(),
             day: 0,
             filling: false,
@@ -94,7 +97,8 @@ impl Attacker {
     /// It keeps its hold on the valuable key, which a new window would most likely end.
     pub fn ranges_to_split(&self, map: &Map, has_keys: impl Fn(RangeId) -> bool) -> Vec<RangeId> {
         let budget = if self.tactics.lies_inside_ranges && !self.tactics.false_stalls {
-            SPLITS_PER_MINUTE as usize
+            // A minute's budget each day at full size, and the same part of the ranges at any other.
+            SPLITS_PER_MINUTE as usize * self.first_ranges / FULL_SIZE_RANGES
         } else {
             0
         };

@@ -18,6 +18,8 @@ pub enum Pick {
     Window,
     /// One that holds the valuable key, and those that rank next after its window.
     Fringe,
+    /// Those that share most ranges, by a greedy search.
+    Chosen,
 }
 
 /// The attacker's nodes, in order.
@@ -36,6 +38,7 @@ impl Owned {
             Pick::Random => {
                 all.sample(&mut Xoshiro256PlusPlus::seed_from_u64(!seed), count).copied().collect()
             }
+            Pick::Chosen => greedy(map, &all, count),
             Pick::Window => ranking(map).take(count).collect(),
             Pick::Fringe => {
                 let beyond = ranking(map).skip(map.window(VALUABLE).len());
@@ -59,10 +62,28 @@ impl Owned {
     }
 }
 
+/// The pair that shares most, and then each time the node that makes most majorities.
+fn greedy(map: &Map, all: &[ProcessId], count: usize) -> Vec<ProcessId> {
+    let most_shared = |&node: &ProcessId| all.iter().map(|&other| map.shares().in_common(node, other)).max();
+    let mut nodes = Vec::from_iter(all.iter().copied().max_by_key(most_shared));
+    while nodes.len() < count {
+        let mut gains = vec![0; map.charter().members.len()];
+        for voters in map.ranges().map(|range| map.voters(range)) {
+            if voters.iter().filter(|seat| nodes.contains(&seat.node)).count() == 1 {
+                voters.iter().for_each(|seat| gains[usize::from(seat.node.0)] += 1);
+            }
+        }
+        let free = all.iter().copied().filter(|node| !nodes.contains(node));
+        nodes.push(free.max_by_key(|node| gains[usize::from(node.0)]).expect("it takes only some nodes"));
+    }
+    nodes
+}
+
 /// The valuable key's window, then the one that it would have without those nodes, and so on.
 fn ranking(map: &Map) -> impl Iterator<Item = ProcessId> {
     let (mut map, mut charter) = (map.clone(), (**map.charter()).clone());
     let next_window = move || {
+        charter.follow_cells(map.charter());
         let mut dry_run = map.dry_run();
         dry_run.try_amendment(&charter, &[]).ok()?;
         let window = dry_run.window(VALUABLE);
@@ -85,33 +106,24 @@ impl Exposure {
         Self(counts)
     }
 
-    /// The expectation if each range had three random racks and a random node in each.
+    /// The expectation if each range had a cell by weight, and there three random nodes in different racks, or in different
+    /// sites if there are three.
     pub fn by_chance(map: &Map, owned: &Owned, ranges: usize) -> Self {
-        let mut racks = BTreeMap::<&str, (f64, f64)>::new();
-        for (node, member) in map.charter().serving().filter(|(_, member)| member.role == Role::Node) {
-            let (hostile, all) = racks.entry(&member.rack).or_default();
-            *hostile += f64::from(owned.has(node));
-            *all += 1.0;
+        let cells = map.charter().cells();
+        if cells.is_empty() {
+            return Self::without_cells(map, owned, ranges);
         }
-        // `ways[r][h]` sums, over the choices of `r` racks, the probability of `h` hostile copies.
-        let mut ways = [[0.0; 4]; 4];
-        ways[0][0] = 1.0;
-        for (hostile, all) in racks.into_values() {
-            for chosen in (0..3).rev() {
-                for hits in 0..=chosen {
-                    ways[chosen + 1][hits] += ways[chosen][hits] * (1.0 - hostile / all);
-                    ways[chosen + 1][hits + 1] += ways[chosen][hits] * hostile / all;
-                }
-            }
-        }
-        let at_least = |hits: usize| ways[3][hits..].iter().sum::<f64>();
-        Self([1, 2, 3].map(|hits| ranges as f64 * at_least(hits) / at_least(0)))
+        let total: u64 = cells.iter().map(|cell| cell.weight).sum();
+        let parts = Vec::from_iter(cells.iter().map(|cell| {
+            let ranges = ranges as f64 * cell.weight as f64 / total as f64;
+            chances(map, owned, cell.nodes.iter().copied()).map(|chance| ranges * chance)
+        }));
+        Self([0, 1, 2].map(|at| parts.iter().map(|part| part[at]).sum()))
     }
 
-    /// The most that the windows allow, whatever the loads.
-    pub fn within_windows(map: &Map, owned: &Owned) -> Self {
-        let inside = |range| map.window(range).into_iter().filter(|&node| owned.has(node)).count();
-        Self::of(map.ranges().map(|range| (inside(range), 1.0)))
+    /// The same over the whole cluster. That is also about the mean over all sets of so many nodes, with cells or without.
+    pub fn without_cells(map: &Map, owned: &Owned, ranges: usize) -> Self {
+        Self(chances(map, owned, map.charter().with_role(Role::Node)).map(|chance| ranges as f64 * chance))
     }
 
     pub fn majorities(self) -> f64 {
@@ -119,10 +131,32 @@ impl Exposure {
     }
 }
 
+/// That at least one, two and three copies among these nodes are the attacker's.
+fn chances(map: &Map, owned: &Owned, nodes: impl Iterator<Item = ProcessId>) -> [f64; 3] {
+    let (charter, mut domains) = (map.charter(), BTreeMap::<&str, [f64; 2]>::new());
+    for node in nodes {
+        let site = charter.site(node).filter(|_| charter.sites.len() >= 3);
+        let domain = site.unwrap_or(&charter.members[usize::from(node.0)].rack);
+        domains.entry(domain).or_default()[usize::from(owned.has(node))] += 1.0;
+    }
+    // `ways[d][h]` counts the sets of nodes from `d` domains that have `h` hostile ones.
+    let mut ways = [[0.0; 4]; 4];
+    ways[0][0] = 1.0;
+    for [honest, hostile] in domains.into_values() {
+        for chosen in (0..3).rev() {
+            for hits in 0..=chosen {
+                ways[chosen + 1][hits] += ways[chosen][hits] * honest;
+                ways[chosen + 1][hits + 1] += ways[chosen][hits] * hostile;
+            }
+        }
+    }
+    let at_least = |hits: usize| ways[3][hits..].iter().sum::<f64>();
+    [1, 2, 3].map(|hits| at_least(hits) / at_least(0))
+}
+
 /// The copies on a set of nodes, as a multiple of its fair share.
 pub fn share(map: &Map, nodes: &[ProcessId]) -> f64 {
-    let fair =
-        (3 * map.range_count() * nodes.len()) as f64 / map.charter().with_role(Role::Node).count() as f64;
+    let fair: f64 = nodes.iter().map(|&node| f64::from(map.shares().share(node, 10_000)) / 100.0).sum();
     nodes.iter().map(|&node| f64::from(map.copies_on(node))).sum::<f64>() / fair
 }
 

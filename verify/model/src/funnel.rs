@@ -61,6 +61,9 @@ pub struct Plan {
     /// Each day, one range in this many may merge with the one below.
     #[arg(long)]
     pub merge_one_in: Option<NonZeroUsize>,
+    /// The attacker can also stop honest nodes, and so chooses the cell that loses half of its own.
+    #[arg(long)]
+    pub stops_nodes: bool,
     /// Runs each case this often, with one seed after another.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub seeds: u64,
@@ -74,8 +77,11 @@ pub struct Row {
 }
 
 pub struct Run {
-    /// Majorities as a multiple of chance, at the start and after each day.
+    /// Majorities as a multiple of chance, at the start and after each day. A set that cells keep apart has next to none by
+    /// chance, so it is compared with the mean set instead.
     pub daily: Vec<f64>,
+    /// The majorities that chance gives this very set, at the end.
+    pub by_chance: f64,
     /// At the end.
     pub held: Exposure,
     pub ever: Exposure,
@@ -94,8 +100,11 @@ pub struct Run {
 impl Run {
     fn new(size: Size, start: Testbed, owned: Owned, case: Case, plan: &Plan) -> Self {
         let mut world = World::new(size, start, owned.clone(), case.tactics());
+        world.stops_nodes = plan.stops_nodes;
         let multiple = |world: &World| {
-            world.held().majorities() / Exposure::by_chance(world.map(), &owned, size.ranges).majorities()
+            let [own, mean] =
+                [Exposure::by_chance, Exposure::without_cells].map(|of| of(world.map(), &owned, size.ranges));
+            world.held().majorities() / own.majorities().max(mean.majorities())
         };
         let (mut daily, mut peak_share) = (vec![multiple(&world)], 0.0f64);
         for day in 1..=plan.days {
@@ -106,6 +115,7 @@ impl Run {
         }
         let map = world.map();
         Self {
+            by_chance: Exposure::by_chance(map, &owned, size.ranges).majorities(),
             held: world.held(),
             ever: world.ever_held(),
             of_valuable: world.most_copies_of(VALUABLE),
@@ -143,7 +153,7 @@ pub fn run(size: Size, plan: &Plan) -> Vec<Row> {
 
 pub fn table(rows: &[Row]) -> String {
     let mut table = String::from(
-        "| Nodes | Case | Held at the end | Ever held | Majorities over chance: mean, worst seed, worst day | Peak share | \
+        "| Nodes | Case | Held at the end | Ever held | Majorities over chance: all seeds together, worst seed, worst day | Peak share | \
          Fullest node | Moves | Pairing reported | Filling reported | Valuable key |\n|---|---|---|---|---|---|---|---|---|---|---|\n",
     );
     for Row { nodes, case, runs } in rows {
@@ -158,7 +168,12 @@ pub fn table(rows: &[Row]) -> String {
         let cells = [
             counts(|run| run.held).join(" / "),
             counts(|run| run.ever).join(" / "),
-            format!("{:.2}, {:.2}, {:.2}", mean(&Run::at_end), most(&Run::at_end), most(&Run::at_peak)),
+            format!(
+                "{:.2}, {:.2}, {:.2}",
+                mean(&|run| run.held.majorities()) / mean(&|run| run.by_chance),
+                most(&Run::at_end),
+                most(&Run::at_peak)
+            ),
             format!("{:.3}", most(&|run| run.peak_share)),
             format!("{:.3}", most(&|run| run.fullest)),
             format!("{:.0}", mean(&|run| run.moves as f64)),
@@ -177,8 +192,19 @@ mod tests {
     use super::*;
 
     fn month(rules: u32, pick: Pick, cases: &[Case]) -> Vec<Run> {
-        let plan = Plan { days: 16, owned: vec![8], pick, cases: cases.into(), seeds: 1, merge_one_in: None };
-        let rows = run(Size { nodes: 60, racks: 20, sites: 0, ranges: 3_000, seed: 1, rules }, &plan);
+        let plan = Plan {
+            days: 16,
+            owned: vec![8],
+            pick,
+            cases: cases.into(),
+            seeds: 1,
+            merge_one_in: None,
+            stops_nodes: false,
+        };
+        let rows = run(
+            Size { nodes: 60, racks: 20, sites: 0, cell_size: None, ranges: 3_000, seed: 1, rules },
+            &plan,
+        );
         assert_eq!(crate::plot::svg(&rows).matches("<polyline").count(), cases.len());
         rows.into_iter().flat_map(|row| row.runs).collect()
     }
@@ -192,6 +218,13 @@ mod tests {
             assert!(attack.at_peak() > 1.1 * honest.at_end(), "the attack must bite");
             assert!(attack.at_peak() < 1.5, "{:?}", attack.daily);
         }
+    }
+
+    #[test]
+    fn in_cells_liars_gain_little_and_an_honest_coordinator_is_not_accused() {
+        let [honest, lying] = &month(7, Pick::Random, &[Case::Honest, Case::Lying])[..] else { panic!() };
+        assert_eq!((honest.warned_ms, honest.paired_ms, lying.warned_ms.is_some()), (None, None, true));
+        assert!(lying.at_peak() > 1.1 * honest.at_peak() && lying.at_peak() < 1.72, "{:?}", lying.daily);
     }
 
     #[test]

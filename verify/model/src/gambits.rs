@@ -127,9 +127,21 @@ pub struct Hoard {
     pub over_chance: f64,
 }
 
-/// A purge leaves each range this part of its data. No range with `veto` copies on its nodes merges away, and all of
-/// them take in their neighbours.
-pub fn hoard(size: Size, nodes: usize, left: f64, veto: usize) -> Hoard {
+/// What the attacker's nodes do about merges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Greed {
+    /// They keep to the protocol, and only its coordinator is hostile.
+    Absent,
+    /// No range in which it has a majority merges away, and each takes in its neighbours.
+    Keeps,
+    /// Those also do so before any other ranges merge.
+    Hurries,
+    /// Those take part in no merge, so that no draw can take them from it.
+    Abstains,
+}
+
+/// A purge leaves each range this part of its data.
+pub fn hoard(size: Size, nodes: usize, left: f64, greed: Greed) -> Hoard {
     let (mut world, owned) = world(size, nodes);
     world.log.log(&[Entry::Unpin(
         world.log.decision(world.log.map.charter(), Unpin { ranges: world.map().ranges().collect() }),
@@ -138,14 +150,26 @@ pub fn hoard(size: Size, nodes: usize, left: f64, veto: usize) -> Hoard {
     let majorities =
         |world: &World| world.map().ranges().filter(|&range| world.copies_owned(range) >= 2).count();
     let before = (world.map().range_count(), majorities(&world), world.held().majorities());
-    loop {
-        let small: Vec<_> = world.map().ranges().filter(|&range| world.keys(range) * left <= 0.25).collect();
-        let mut merge = |ranges| {
-            world.wait(60_000);
-            world.merge(ranges, |world, range| world.copies_owned(range) < veto)
-        };
-        if small.chunks(RANGES_PER_ROUND).map(&mut merge).sum::<u64>() == 0 {
-            break;
+    let is_above_a_majority = |world: &World, range| {
+        let start = world.map().span(range).unwrap_or_default().start;
+        world.copies_owned(world.map().route(Route::Below(Some(&start)))) >= 2
+    };
+    for only_its_own in [greed == Greed::Hurries, false] {
+        loop {
+            let is_held = |world: &World, range| greed != Greed::Absent && world.copies_owned(range) >= 2;
+            let is_small = |&range: &RangeId| {
+                world.keys(range) * left <= 0.25 && !(greed == Greed::Abstains && is_held(&world, range))
+            };
+            let small = Vec::from_iter(world.map().ranges().filter(is_small));
+            let mut merge = |ranges| {
+                world.wait(60_000);
+                world.merge(ranges, |world, range| {
+                    !is_held(world, range) && (!only_its_own || is_above_a_majority(world, range))
+                })
+            };
+            if small.chunks(RANGES_PER_ROUND).map(&mut merge).sum::<u64>() == 0 {
+                break;
+            }
         }
     }
     let held = world.held().majorities();
@@ -166,19 +190,17 @@ pub fn print(size: Size, nodes: usize) {
     ] {
         println!("| {title} | {ranges} | {draws} | {won} |");
     }
-    println!(
-        "\n| Merges that it vetoes | Ranges | Its majorities | Their data, in full ranges | Over chance |"
-    );
+    println!("\n| Its greed | Ranges | Its majorities | Their data, in full ranges | Over chance |");
     println!("|---|---|---|---|---|");
-    for (title, veto) in [("None", usize::MAX), ("Where it has two copies", 2), ("Where it has any", 1)] {
+    for greed in [Greed::Absent, Greed::Keeps, Greed::Hurries, Greed::Abstains] {
         let Hoard {
             ranges: [ranges, merged],
             majorities: [had, has],
             data: [full, purged, end],
             over_chance,
-        } = hoard(size, nodes, 1.0 / 32.0, veto);
+        } = hoard(size, nodes, 1.0 / 32.0, greed);
         println!(
-            "| {title} | {ranges} to {merged} | {had} to {has} | {full:.0}, {purged:.0}, {end:.0} | {over_chance:.1} |"
+            "| {greed:?} | {ranges} to {merged} | {had} to {has} | {full:.0}, {purged:.0}, {end:.0} | {over_chance:.1} |"
         );
     }
 }
@@ -186,45 +208,51 @@ pub fn print(size: Size, nodes: usize) {
 #[cfg(test)]
 mod tests {
     use countersign_rules::bounds::DRAW_BURST;
+    use rayon::prelude::*;
 
     use super::*;
 
-    const SIZE: Size = Size { nodes: 120, racks: 30, sites: 0, ranges: 3_000, seed: 1, rules: 2 };
+    const SIZE: Size =
+        Size { nodes: 120, racks: 30, sites: 0, cell_size: None, ranges: 3_000, seed: 1, rules: 2 };
 
     #[test]
     fn neither_splits_by_size_nor_merges_give_draws_without_end() {
-        for merges in [false, true] {
-            let Throws { ranges, draws, .. } = throw_again(SIZE, 2, (10, 100), merges);
+        for (merges, rules) in [(false, 2), (true, 2), (true, 7)] {
+            let Throws { ranges, draws, .. } = throw_again(Size { rules, ..SIZE }, 2, (10, 100), merges);
             assert!((5 * ranges..=(DRAW_BURST as usize + 4) * ranges).contains(&draws), "{draws} draws");
         }
     }
 
     #[test]
     fn keys_cannot_be_merged_into_the_luckiest_of_many_windows() {
-        let Throws { ranges, draws, won } = pick_the_luckiest(SIZE, 9, (10, 200));
-        assert!(draws > 10 * ranges && won <= 1, "{won} won with {draws} draws");
+        for rules in [2, 7] {
+            let Throws { ranges, draws, won } = pick_the_luckiest(Size { rules, ..SIZE }, 9, (10, 200));
+            assert!(draws > 10 * ranges && won <= 1, "{won} won with {draws} draws");
+        }
     }
 
-    fn assert_little_gain(veto: usize) {
-        let gain = |seed| hoard(Size { seed, ..SIZE }, 9, 1.0 / 32.0, veto).over_chance;
-        let mean = (1..=4).map(gain).sum::<f64>() / 4.0;
-        assert!(mean < 2.6, "{mean} times chance");
+    fn gain(rules: u32, greed: Greed) -> f64 {
+        let gain =
+            |seed| hoard(Size { seed, rules, cell_size: Some(0), ..SIZE }, 9, 1.0 / 32.0, greed).over_chance;
+        (1..=4).into_par_iter().map(gain).sum::<f64>() / 4.0
     }
 
     #[test]
     fn a_coordinator_gains_no_more_from_merges_than_the_windows_allow() {
-        assert_little_gain(usize::MAX);
+        let mean = gain(SIZE.rules, Greed::Absent);
+        assert!(mean < 2.6, "{mean} times chance");
     }
 
+    /// A majority keeps what it has, and each draw is one more throw for it. That much no rule can take away.
     #[test]
-    #[should_panic(expected = "times chance")]
-    fn known_issue_lying_majorities_gain_no_more_from_merges_than_the_windows_allow() {
-        assert_little_gain(2);
+    fn lying_majorities_gathered_their_neighbours_only_before_the_seventh_rules() {
+        let [before, after] = [6, 7].map(|rules| gain(rules, Greed::Hurries));
+        assert!(before > 7.0 && after < 2.6, "{before} and {after} times chance");
     }
 
     #[test]
     fn merges_leave_the_attacker_no_more_majorities_and_less_data_than_before_the_purge() {
-        let Hoard { ranges, majorities, data, .. } = hoard(SIZE, 9, 1.0 / 32.0, 2);
+        let Hoard { ranges, majorities, data, .. } = hoard(SIZE, 9, 1.0 / 32.0, Greed::Keeps);
         assert!(4 * ranges[1] < ranges[0], "{ranges:?}");
         assert!(
             majorities[1] <= majorities[0] * 11 / 10 && data[2] < data[0] / 2.0,

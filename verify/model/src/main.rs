@@ -16,11 +16,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use countersign_testbed::{Testbed, genesis, give_sites};
-use countersign_types::{Genesis, Hash, RulesVersion};
+use countersign_types::{Feature, Genesis, Hash, RulesVersion};
 
 /// The allocator that the servers use, so that memory is measured as they would use it.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const FULL_SIZE_RANGES: usize = 180_000;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -50,7 +52,7 @@ enum Experiment {
     },
     /// Times the map, the rules and the planner through the loss of a rack.
     Scale,
-    /// Compares the whole cluster with one divided into cells, in which each node has fewer partners.
+    /// Compares sizes of cells, and a cluster with none: a node's partners, its repair, and what a set of nodes holds.
     Partners,
 }
 
@@ -63,7 +65,10 @@ struct Size {
     /// 0 for none.
     #[arg(long, global = true, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=6))]
     sites: u8,
-    #[arg(long, global = true, default_value_t = 180_000)]
+    /// Nodes in a cell, or 0 for no cells [default: what a new cluster gets]
+    #[arg(long, global = true)]
+    cell_size: Option<u16>,
+    #[arg(long, global = true, default_value_t = FULL_SIZE_RANGES)]
     ranges: usize,
     /// Decides the windows and the failures.
     #[arg(long, global = true, default_value_t = 1)]
@@ -78,6 +83,9 @@ impl Size {
         let mut genesis = genesis(self.nodes, self.racks, self.ranges);
         (genesis.seed, genesis.charter.rules) = (Hash::of("model", &self.seed), RulesVersion(self.rules));
         give_sites(&mut genesis.charter, self.sites.into());
+        if genesis.charter.has(Feature::SeventhSettings) {
+            genesis.charter.deal_cells(self.cell_size.unwrap_or(genesis.charter.usual_cell_size()));
+        }
         genesis
     }
 
@@ -100,6 +108,7 @@ fn main() -> Result<()> {
         size.ranges
     );
     RulesVersion(size.rules).check_known()?;
+    size.cell_size.filter(|&nodes| nodes > 0).map(countersign_rules::check_cell_size).transpose()?;
     match experiment {
         Experiment::Funnel { plan, plot } => {
             let most = size.nodes / 4;

@@ -1,69 +1,65 @@
-//! What it would trade to limit each node's partners.
-//!
-//! The simplest limit divides the cluster into cells, and keeps each range within one. A cell is then a small
-//! cluster, so the real rules and planner can be run on it unchanged.
-
-use std::collections::BTreeSet;
+//! What cells trade for giving each node fewer partners.
 
 use countersign_coordinator::{Outlook, Planner};
 use countersign_testbed::Testbed;
 use countersign_types::{ProcessId, Role};
+use rayon::prelude::*;
 
 use crate::Size;
-use crate::exposure::{Exposure, Owned};
+use crate::exposure::{Owned, Pick};
 
 const RANGE_MB: f64 = 222.0;
-const REPAIR_MB_PER_S: f64 = 150.0;
-/// The number of nodes that the attacker takes over.
-const OWNED: usize = 9;
+const REPAIR_MB_PER_S: f64 = 200.0;
+/// The numbers of nodes that the attacker takes over.
+const OWNED: [usize; 3] = [2, 9, 45];
+const RANDOM_SETS: u64 = 1_000;
 
 pub fn run(size: Size) {
     println!(
         "| Nodes in a cell | Partners | Most copies into one node after a node's loss | After a rack's loss | \
-         Ranges that two nodes share: mean / most | Majorities open to {OWNED} nodes in one cell | \
-         Two nodes hold a majority | Three hold a whole range |\n|---|---|---|---|---|---|---|---|"
+         Majorities on {OWNED:?} random nodes: mean (p99) | On chosen nodes |\n|---|---|---|---|---|---|"
     );
-    let sets_of_three = (size.nodes * (size.nodes - 1) * (size.nodes - 2) / 6) as f64;
-    let per_rack = size.nodes / size.racks;
-    let wide =
-        (1..=per_rack).rev().filter(|&n| per_rack.is_multiple_of(n)).map(|n| (n * size.racks, size.racks));
-    let narrow = (OWNED + 1..size.racks).rev().filter(|&n| size.racks.is_multiple_of(n)).map(|n| (n, n));
-    for (nodes, racks) in wide.chain(narrow) {
-        let cell = Size { nodes, racks, ranges: size.ranges * nodes / size.nodes, ..size }.testbed();
-        let all = cell.with_role(Role::Node);
-        let shared: Vec<u32> = all[1..]
-            .iter()
-            .map(|&other| cell.map.shares().in_common(all[0], other))
-            .filter(|&n| n > 0)
-            .collect();
-        let voters = |range| Vec::from_iter(cell.map.voters(range).iter().map(|seat| seat.node));
-        let sets_of_voters: BTreeSet<_> = cell.map.ranges().map(voters).collect();
-        let rack: Vec<ProcessId> = all.iter().copied().step_by(racks).collect();
+    for cell_size in [0, 90, 60, 30, 15] {
+        let log = Size { cell_size: Some(cell_size), ..size }.testbed();
+        let (map, all) = (&log.map, log.with_role(Role::Node));
+        let partners = all[1..].iter().filter(|&&other| map.shares().in_common(all[0], other) > 0).count();
+        let rack: Vec<ProcessId> = all.iter().copied().step_by(size.racks).collect();
+        let voters = Vec::from_iter(map.ranges().map(|range| map.voters(range)));
+        let majorities = |pick, count: usize, seed| {
+            let owned = Owned::pick(map, pick, count.min(size.nodes), seed);
+            voters
+                .iter()
+                .filter(|seats| seats.iter().filter(|seat| owned.has(seat.node)).count() >= 2)
+                .count()
+        };
+        let at_random = |count| {
+            let sets = (0..RANDOM_SETS).into_par_iter().map(|seed| majorities(Pick::Random, count, seed));
+            let mut sets: Vec<usize> = sets.collect();
+            sets.sort_unstable();
+            format!("{} ({})", sets.iter().sum::<usize>() / sets.len(), sets[sets.len() * 99 / 100])
+        };
         println!(
-            "| {nodes} | {} | {} | {} | {:.0} / {} | {:.0} | {:.1}% | {:.2}% |",
-            shared.len(),
-            repair(cell.clone(), &all[..1]),
-            repair(cell.clone(), &rack),
-            f64::from(shared.iter().sum::<u32>()) / shared.len() as f64,
-            shared.iter().max().unwrap_or(&0),
-            Exposure::within_windows(&cell.map, &Owned::first(OWNED as u16)).majorities(),
-            100.0 * shared.len() as f64 / (size.nodes - 1) as f64,
-            100.0 * (sets_of_voters.len() * size.nodes / nodes) as f64 / sets_of_three,
+            "| {} | {partners} | {} | {} | {} | {} |",
+            size.nodes / map.charter().cells().len().max(1),
+            repair(log.clone(), &all[..1]),
+            repair(log.clone(), &rack),
+            OWNED.map(at_random).join(", "),
+            OWNED.map(|count| majorities(Pick::Chosen, count, 0).to_string()).join(", "),
         );
     }
 }
 
 /// The busiest receiver's copies, and the time that they would take.
-fn repair(mut cell: Testbed, lost: &[ProcessId]) -> String {
-    cell.kill(lost);
+fn repair(mut log: Testbed, lost: &[ProcessId]) -> String {
+    log.kill(lost);
     let mut planner = Planner::default();
-    while !planner.backlog.refresh(&cell.map) {}
+    while !planner.backlog.refresh(&log.map) {}
     while planner.backlog.due().len() > 0 {
-        let commands = planner.plan(cell.map.dry_run(), &Outlook::default());
-        planner.backlog.note(&cell.propose(commands).touched);
-        while !planner.backlog.refresh(&cell.map) {}
+        let commands = planner.plan(log.map.dry_run(), &Outlook::default());
+        planner.backlog.note(&log.propose(commands).touched);
+        while !planner.backlog.refresh(&log.map) {}
     }
-    let incoming = cell.with_role(Role::Node).into_iter().map(|node| cell.map.load(node));
+    let incoming = log.with_role(Role::Node).into_iter().map(|node| log.map.load(node));
     let most = incoming.map(|load| load.held - load.voting).max().unwrap_or(0);
     format!("{most} ({:.0} s)", f64::from(most) * RANGE_MB / REPAIR_MB_PER_S)
 }
@@ -75,6 +71,6 @@ mod tests {
     #[test]
     fn a_lost_nodes_copies_are_shared_among_the_rest_of_its_cell() {
         let most = repair(Testbed::new(11, 11, 110), &[ProcessId(0)]);
-        assert!(["3 (4 s)", "4 (6 s)", "5 (7 s)"].contains(&&*most), "{most}");
+        assert!(["3 (3 s)", "4 (4 s)", "5 (6 s)"].contains(&&*most), "{most}");
     }
 }

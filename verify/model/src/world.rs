@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_coordinator::{Outlook, Planner};
+use countersign_rules::bounds::REST_FACTOR;
 use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill, Pairing, Unpin};
 use countersign_testbed::{Testbed, member};
 use countersign_types::order::{Ending, Order, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -19,6 +21,8 @@ pub const DAY_MS: Millis = 24 * 60 * MINUTE_MS;
 /// One node fails every day, and a whole rack on these days. Each returns after this long.
 const RACK_LOSS_DAYS: [u32; 2] = [8, 22];
 const OUTAGE_MS: Millis = 240 * MINUTE_MS;
+/// In a cluster with cells, one of them loses half its nodes on these days, one after another.
+const CELL_LOSS_DAYS: [u32; 2] = [11, 26];
 const NEW_RACK_DAY: u32 = 15;
 /// One range in this many splits each day, so the ranges grow by a tenth in a month.
 const RANGES_PER_DAILY_SPLIT: usize = 300;
@@ -36,6 +40,8 @@ pub struct World {
     pub warned_ms: Option<Millis>,
     /// When it was first reported that nodes were being paired up.
     pub paired_ms: Option<Millis>,
+    /// Whether the cell that loses nodes is the one in which the attacker has most, and not a random one.
+    pub stops_nodes: bool,
     pairing: Pairing,
     owned: Owned,
     overfill: Overfill,
@@ -54,7 +60,7 @@ impl World {
         Self {
             coordinator: attack.map_or_else(
                 || Coordinator::Honest(Planner::default()),
-                |tactics| Coordinator::Hostile(Attacker::new(owned.clone(), tactics)),
+                |tactics| Coordinator::Hostile(Attacker::new(owned.clone(), tactics, size.ranges)),
             ),
             most_copies: log.map.ranges().map(|range| owned.copies_of(&log.map, range)).collect(),
             owned,
@@ -62,6 +68,7 @@ impl World {
             keys: vec![1.0; size.ranges],
             warned_ms: None,
             paired_ms: None,
+            stops_nodes: false,
             pairing: Pairing::default(),
             overfill: Overfill::default(),
             start_ms: log.time_ms,
@@ -100,17 +107,37 @@ impl World {
         self.split_at_will();
         let failing = self.failing_nodes(day);
         self.outage(&failing, OUTAGE_MS);
+        if CELL_LOSS_DAYS.contains(&day) {
+            self.lose_half_a_cell();
+        }
         if day == NEW_RACK_DAY {
-            let rack = (0..self.size.nodes / self.size.racks)
-                .map(|i| member(format!("new{i}"), Role::Node, "new".into()));
-            self.log.amend(|charter| charter.members.extend(rack));
+            let count = self.size.nodes / self.size.racks;
+            self.log.amend(|charter| {
+                let site = charter.site(ProcessId(0)).map(str::to_owned);
+                for i in 0..count {
+                    charter.set_site(ProcessId(charter.members.len() as u16), site.as_deref());
+                    charter.members.push(member(format!("new{i}"), Role::Node, "new".into()));
+                }
+            });
         }
         let ids = self.map().next_range_id().0;
         let grown = (0..self.size.ranges / RANGES_PER_DAILY_SPLIT).map(|_| self.random.random_range(0..ids));
         let grown: Vec<RangeId> = grown.map(RangeId).collect();
         self.split(&grown, 0.5);
         self.settle();
+        self.balance_the_rested();
         self.wait((self.start_ms + u64::from(day) * DAY_MS).saturating_sub(self.log.time_ms));
+    }
+
+    /// An honest coordinator goes on once the ranges that have just moved may move again.
+    fn balance_the_rested(&mut self) {
+        let mut moves = None;
+        while self.attacker().is_none()
+            && moves.replace(self.map().moves_done()) != Some(self.map().moves_done())
+        {
+            self.wait(REST_FACTOR * self.map().charter().limits.dead_after_ms);
+            self.settle();
+        }
     }
 
     /// Drawn alike in every scenario, so that they can be compared.
@@ -119,6 +146,29 @@ impl World {
         let first = self.random.random_range(0..nodes);
         let step = if RACK_LOSS_DAYS.contains(&day) { racks } else { nodes };
         (first % step..nodes).step_by(step).map(|node| ProcessId(node as u16)).collect()
+    }
+
+    /// The attacker's own nodes are among the survivors.
+    fn lose_half_a_cell(&mut self) {
+        let (charter, owned) = (self.map().charter().clone(), &self.owned);
+        let cell = match self.stops_nodes {
+            true => charter
+                .cells()
+                .iter()
+                .max_by_key(|it| it.nodes.iter().filter(|&&node| owned.has(node)).count()),
+            false => charter.cells().choose(&mut self.random),
+        };
+        let Some(cell) = cell else { return };
+        let mut lost = Vec::from_iter(cell.nodes.iter().copied().filter(|&node| !owned.has(node)));
+        lost.shuffle(&mut self.random);
+        lost.truncate(cell.nodes.len().div_ceil(2).min(self.map().death_limit()));
+        for &node in &lost {
+            self.log.kill(&[node]);
+            self.settle();
+        }
+        self.wait(OUTAGE_MS);
+        self.log.revive(&lost);
+        self.settle();
     }
 
     fn outage(&mut self, nodes: &[ProcessId], duration_ms: Millis) {
@@ -203,15 +253,16 @@ impl World {
     }
 
     /// Has these ranges call themselves small, and merges those that `may_join` the one below, if the rules allow.
-    /// Returns how many merged.
+    /// Returns how many merged, or drew a window in order to.
     pub fn merge(&mut self, small: &[RangeId], may_join: impl Fn(&Self, RangeId) -> bool) -> u64 {
         let joining: Vec<RangeId> = small.iter().copied().filter(|&range| may_join(self, range)).collect();
         let before = self.map().merges_done();
         let applied = self.log.offer_to_merge(small, &joining);
+        let has_drawn = self.map().draw_due().is_some();
         self.note(&applied);
         self.carry_out(&applied.orders);
         self.settle();
-        self.map().merges_done() - before
+        (self.map().merges_done() - before).max(has_drawn.into())
     }
 
     pub fn keys(&self, range: RangeId) -> f64 {

@@ -106,6 +106,9 @@ impl std::fmt::Display for Failure {
     }
 }
 
+/// In every mode, these seeds draw clusters that are large enough for cells.
+pub const SEEDS_IN_CELLS: std::ops::Range<u64> = 1_000_000_000_000..2_000_000_000_000;
+
 /// Runs one seed. The same code and seed always give the same events and the same result.
 pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
     run_world(World::new(seed, mode, 0, tracer), seed)

@@ -23,7 +23,7 @@ struct Arguments {
     /// Leave out the payments across tags, so that ranges are idle more often.
     #[arg(long, conflicts_with = "feed")]
     no_payments: bool,
-    /// The first seed.
+    /// The first seed. Those from 1000000000000 to twice that draw larger clusters, with cells.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// How many consecutive seeds to run.

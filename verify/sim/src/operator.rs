@@ -190,7 +190,11 @@ impl World<'_> {
         Charter { number: self.log.map.charter().number + 1, ..Charter::clone(self.log.map.charter()) }
     }
 
-    pub fn submit_charter(&mut self, charter: Charter) {
+    pub fn submit_charter(&mut self, mut charter: Charter) {
+        charter.follow_cells(self.log.map.charter());
+        if charter.cells() != self.log.map.charter().cells() {
+            self.note("operator: cells change", format_args!("{:?}", charter.cells()));
+        }
         let entry = Entry::Amendment(self.endorse(charter.clone()));
         self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
     }

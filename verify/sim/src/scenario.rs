@@ -17,6 +17,10 @@ use crate::{MS, Micros, Random, workload};
 /// Racks, and nodes in each.
 const SHAPES: [(usize, usize); 8] = [(3, 1), (1, 4), (4, 1), (3, 2), (5, 1), (6, 1), (4, 2), (7, 1)];
 
+/// The same for two or three cells of the least size. A drain or five copies then dissolves one, and their end forms one.
+const SHAPES_IN_CELLS: [(usize, usize); 5] = [(6, 2), (7, 2), (4, 4), (8, 2), (6, 3)];
+pub const CELL_SIZE: u16 = 6;
+
 pub struct Scenario {
     pub genesis: Arc<Genesis>,
     pub identities: Vec<Identity>,
@@ -47,8 +51,8 @@ pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
 }
 
 impl Scenario {
-    pub fn draw(random: &mut Random, feeders: usize) -> Self {
-        let (racks, per_rack) = pick(random, &SHAPES);
+    pub fn draw(random: &mut Random, feeders: usize, in_cells: bool) -> Self {
+        let (racks, per_rack) = pick(random, if in_cells { &SHAPES_IN_CELLS } else { &SHAPES });
         let nodes = racks * per_rack;
         let roles = [
             (Role::Node, nodes),
@@ -75,7 +79,8 @@ impl Scenario {
         let charter =
             Charter::new(vec![operator_key.public()], 1, members.collect(), draw_limits(random, nodes))
                 .with_every_router_purging();
-        let charter = Charter { feeders: charter.with_role(Role::Reader).collect(), ..charter };
+        let mut charter = Charter { feeders: charter.with_role(Role::Reader).collect(), ..charter };
+        charter.deal_cells(CELL_SIZE);
         let mut any = |role| pick(random, &charter.with_role(role).collect::<Vec<_>>());
         let (coordinator, approver) = (any(Role::Coordinator), any(Role::Approver));
         let split_count = random.random_range(0..5);

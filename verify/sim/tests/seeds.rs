@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 
-use countersign_sim::{Mode, Tally, run, run_without_payments};
+use countersign_sim::{Mode, SEEDS_IN_CELLS, Tally, run, run_without_payments};
 use rayon::prelude::*;
 
 fn run_all(mode: Mode, seeds: Range<u64>) -> Tally {
@@ -45,6 +45,16 @@ fn the_promises_hold_while_much_goes_wrong() {
 #[test]
 fn they_hold_for_more_seeds_beside_those() {
     assert!(run_all(Mode::Promises, 40..120).count("operations answered") > 0);
+}
+
+#[test]
+fn they_hold_in_cells() {
+    let seeds = |count| SEEDS_IN_CELLS.start..SEEDS_IN_CELLS.start + count;
+    let total = run_all(Mode::Promises, seeds(12));
+    for what in ["operator: cells change", "deaths"] {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+    run_all(Mode::Forks, seeds(4));
 }
 
 #[test]

@@ -205,6 +205,14 @@ pub const NODES_SLOW: Meaning = Meaning {
     next: "Check their disks, and what else runs on their hosts. Drain any that stay slow.",
 };
 
+pub const CELLS_FULL: Meaning = Meaning {
+    severity: Warning,
+    code: "cells-full",
+    effect: "They serve. But a lost node's copies go to the rest of its cell, whose disks would fill before the repair ended.",
+    data: (Safe, "No copy is missing on that account."),
+    next: "Give those nodes more disk or a lower weight, add nodes, or delete data.",
+};
+
 pub const NODES_HELD: Meaning = Meaning {
     severity: Warning,
     code: "nodes-held",

@@ -23,6 +23,7 @@ mod past;
 mod problem;
 mod reading;
 mod repair;
+mod room;
 mod search;
 mod secrets;
 mod server;

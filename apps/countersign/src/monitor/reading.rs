@@ -345,6 +345,7 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
             NODES_UNREACHABLE,
             "Nodes that run, but that some routers or nodes cannot reach",
         ),
+        super::room::problem(&overview.nodes),
         named(nodes(&|node| node.slow), NODES_SLOW, "Slow nodes"),
         ranges(leaderless(overview), NO_LEADER, "Ranges between leaders"),
         named(silent(Role::Coordinator), COORDINATORS_DOWN, "Coordinators down"),

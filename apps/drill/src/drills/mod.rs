@@ -1,6 +1,7 @@
 //! The drills, in an order in which the attacker holds more and more keys.
 
 pub mod approver;
+mod cells;
 mod commands;
 mod costs;
 mod false_stall;
@@ -55,6 +56,8 @@ pub const DRILLS: &[Drill] = &[
     drill("stalled-copy", funnel::stalled_copy, "Accept a copy and stall, and replay the abandoned move"),
     drill("false-stall", false_stall::false_stall, "As a range's leader, call an honest destination stalled"),
     drill("play-dead", funnel::play_dead, "Shift windows with a node that plays dead"),
+    drill("cross-cell", cells::cross_cell, "Funnel copies from other cells into a chosen one"),
+    drill("kill-cell", cells::kill_cell, "Stop a cell's nodes one by one, to gather its ranges on the rest"),
     drill("silent-coordinator", rack::silent, "Stay silent while a rack is lost"),
     drill("trickle", rack::trickle, "Repair a lost rack as slowly as possible"),
     drill("hidden-moves", rack::hidden_moves, "Hide harmful moves among a lost rack's repairs"),

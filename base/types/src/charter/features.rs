@@ -29,6 +29,9 @@ pub enum Feature {
     /// A copy may ask for a [stream](crate::wire::image::ImageNote::Stream) of its image.
     StreamedImages,
 
+    /// A merge draws a new window whenever the upper range can pay for one.
+    MergesDraw,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

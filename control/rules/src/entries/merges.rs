@@ -11,11 +11,14 @@
 //! into the luckiest. The merged range owes for the draws of both, so a merge and a split win none back. See `splits`
 //! for the draws that have no budget.
 //!
+//! But lying voters could keep a range, and have it take in heir after heir. So since the seventh rules an heir returns
+//! like that only if it has no draw left. A majority must then give its range up to be given more keys.
+//!
 //! A range is known for an heir by its id, which is younger than the window. A range that takes in an older one is no
 //! younger than that one from then on, or it could carry keys into a window that they have not paid for.
 
 use countersign_types::order::{Order, Partner, Statement, Task};
-use countersign_types::{Millis, ProcessId, RangeId, RulesVersion};
+use countersign_types::{Feature, Millis, ProcessId, RangeId, RulesVersion};
 
 use crate::bounds::{ABSORBING_PERCENT, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
 use crate::edit::Edit;
@@ -77,9 +80,17 @@ fn is_guest(map: &Map, host: RangeId, id: RangeId) -> bool {
     map.ranges.get(id).is_some_and(|range| *range.tie() == Tie::Guest(host))
 }
 
-fn is_welcome(map: &Map, lower: RangeId, upper: RangeId) -> bool {
+/// Whether the upper range may join the lower one's window as it is.
+fn is_welcome(map: &Map, time_ms: Millis, lower: RangeId, upper: RangeId) -> bool {
     let eldest = map.ranges.get(upper).map_or(upper, |range| eldest(upper, range));
-    map.ranges.get(lower).is_some_and(|lower| eldest >= lower.heirs_from) || is_guest(map, lower, upper)
+    let is_heir = map.ranges.get(lower).is_some_and(|lower| eldest >= lower.heirs_from);
+    let must_draw = do_heirs_draw(map) && can_pay(map, time_ms, upper);
+    (is_heir && !must_draw) || is_guest(map, lower, upper)
+}
+
+/// Not among so few nodes that a new window would be mostly the old one, and any two already share many ranges.
+fn do_heirs_draw(map: &Map) -> bool {
+    map.charter.has(Feature::MergesDraw) && map.layout.node_count() > 2 * (map.layout.copies + 1)
 }
 
 /// The lowest id among the range and those that it has taken in.
@@ -91,9 +102,8 @@ fn is_ordered(map: &Map, time_ms: Millis, id: RangeId) -> bool {
     map.ranges.get(id).is_some_and(|range| seconds(time_ms) < range.merge_ordered_until)
 }
 
-fn can_both_pay(map: &Map, time_ms: Millis, lower: RangeId, upper: RangeId) -> bool {
-    let can_pay = |id| map.ranges.get(id).and_then(|range| range.repaid_after_draw(time_ms)).is_some();
-    can_pay(lower) && can_pay(upper)
+fn can_pay(map: &Map, time_ms: Millis, id: RangeId) -> bool {
+    map.ranges.get(id).and_then(|range| range.repaid_after_draw(time_ms)).is_some()
 }
 
 /// Whether either has just paid for a draw with its other neighbour, and must merge with that one first.
@@ -138,10 +148,10 @@ fn ready_lower(map: &Map, time_ms: Millis, id: RangeId) -> Option<(RangeId, Opti
     if lower.draw() != Draw::NotOwed || !are_undisturbed(map, lower, upper) {
         return None;
     }
-    let needs_draw = !is_welcome(map, lower_id, id);
+    let needs_draw = !is_welcome(map, time_ms, lower_id, id);
     let hindrance = if is_ordered(map, time_ms, id) {
         None
-    } else if needs_draw && !can_both_pay(map, time_ms, lower_id, id) {
+    } else if needs_draw && !(can_pay(map, time_ms, lower_id) && can_pay(map, time_ms, id)) {
         Some(Hindrance::NoDraw)
     } else if needs_draw && has_paid_elsewhere(map, lower_id, id) {
         return None;
@@ -167,7 +177,8 @@ pub fn pair(edit: &mut Edit<'_>, upper: RangeId) {
     let Some(lower) = lower_for(edit.map, edit.map.state.time_ms, upper) else { return };
     let state = &mut edit.map.state;
     state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
-    if !is_welcome(edit.map, lower, upper) && !is_ordered(edit.map, edit.map.state.time_ms, upper) {
+    let time_ms = state.time_ms;
+    if !is_welcome(edit.map, time_ms, lower, upper) && !is_ordered(edit.map, time_ms, upper) {
         return draw_for_both(edit, lower, upper);
     }
     let nodes = edit.map.voters(lower).iter().map(|seat| seat.node).collect();

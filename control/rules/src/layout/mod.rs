@@ -194,6 +194,11 @@ impl Layout {
         cell.whole.weight - cell.racks.get(rack).map_or(0, |rack| rack.weight)
     }
 
+    /// Those that are not retired.
+    pub fn node_count(&self) -> usize {
+        self.rack_sizes.iter().sum()
+    }
+
     /// R9: two racks' worth of nodes, or a part of all, whichever is more, without the dead that `is_left_out` names.
     pub fn death_limit(&self, is_left_out: impl Fn(ProcessId) -> bool) -> usize {
         let mut sizes = self.rack_sizes.clone();

@@ -112,6 +112,34 @@ fn a_coordinator_cannot_move_a_copy_to_another_cell() {
 }
 
 #[test]
+fn a_coordinator_cannot_bring_two_nodes_of_different_cells_together_twice() {
+    let mut log = cluster();
+    log.amend(|charter| charter.seventh.cells.list[1].weight *= 20);
+    let (old, new) = (nodes_of(&log, 0)[0], nodes_of(&log, 1)[1]);
+    let is_useful =
+        |&range: &RangeId| voters(&log, range).contains(&old) && log.map.window(range).contains(&new);
+    let ranges = Vec::from_iter(log.map.ranges().filter(is_useful));
+    // It takes every move that it is allowed, but for those that remove its one node, or leave it no room for the other.
+    for range in ranges.iter().copied().cycle().take(3 * ranges.len()) {
+        let (voters, mut window) = (voters(&log, range), log.map.window(range));
+        window.sort_by_key(|&to| to != new);
+        let moves = window.iter().flat_map(|&to| voters.iter().map(move |&from| (from, to)));
+        let mut moves = moves.filter(|&(from, _)| from != old && !voters.contains(&new));
+        let legal = moves.find_map(|(from, to)| {
+            Some(move_of(&log, range, from, to, Cause::Stray)).filter(|it| log.map.check_move(it).is_ok())
+        });
+        if let Some(request) = legal {
+            order(&mut log, request);
+            log.finish_orders();
+        }
+    }
+    assert!(ranges.len() > 10);
+    assert_eq!(log.map.shares().in_common(old, new), 1);
+    settle(&mut log);
+    assert_at_home(&log);
+}
+
+#[test]
 fn shares_and_caps_count_within_the_cell() {
     let mut log = cluster();
     let (own, other) = (nodes_of(&log, 0), nodes_of(&log, 1)[1]);

@@ -3,7 +3,7 @@ use countersign_rules::bounds::DRAW_BURST;
 use countersign_rules::{Hindrance, OperatorMerge, Unpin};
 use countersign_types::command::Route;
 use countersign_types::order::{Ending, Statement, Task};
-use countersign_types::{Bytes, Standing};
+use countersign_types::{Bytes, Feature, Standing};
 
 use super::*;
 
@@ -23,6 +23,16 @@ fn pairs(log: &mut Testbed, lower: RangeId, upper: RangeId) -> bool {
     log.map.joining(upper) == Some(lower)
 }
 
+/// Has the lower range draw the window that the merge needs, if it needs one, and move there.
+fn prepare(log: &mut Testbed, lower: RangeId, upper: RangeId) {
+    let mut trial = log.clone();
+    if !pairs(&mut trial, lower, upper) && trial.map.draw_due().is_some() {
+        *log = trial;
+        log.draw();
+        settle(log);
+    }
+}
+
 /// Makes the upper range's moves, and returns the orders to freeze and to absorb.
 fn bring_together(log: &mut Testbed, lower: RangeId, upper: RangeId) -> [Order; 2] {
     assert!(pairs(log, lower, upper), "{:?}", Vec::from_iter(log.map.merges_hindered()));
@@ -35,14 +45,17 @@ fn bring_together(log: &mut Testbed, lower: RangeId, upper: RangeId) -> [Order; 
 }
 
 fn merge(log: &mut Testbed, lower: RangeId, upper: RangeId) {
+    if log.map.charter().has(Feature::MergesDraw) {
+        prepare(log, lower, upper);
+    }
     bring_together(log, lower, upper);
     log.finish_orders();
     assert!(log.map.is_merged(upper));
 }
 
-/// A cluster with room under its caps, and a child of the first range.
+/// A cluster with room under its caps, and a child of the first range, which may return to it without a draw.
 fn with_child() -> (Testbed, RangeId) {
-    let mut log = cluster();
+    let mut log = under(RulesVersion::V6, 24, 8, 240);
     let child = split(&mut log, "b");
     (log, child)
 }
@@ -238,8 +251,42 @@ fn operators_can_order_a_merge_that_a_cap_holds_up() {
 }
 
 #[test]
+fn an_heir_that_has_a_draw_left_joins_only_a_new_window_that_the_lower_range_has_moved_to() {
+    let mut log = Testbed::new(24, 8, 3_600);
+    let (child, window) = (split(&mut log, "b"), log.map.window(RANGE));
+    assert!(!pairs(&mut log, RANGE, child));
+    assert_eq!(log.draw().touched, [RANGE]);
+    assert_ne!(log.map.window(RANGE), window);
+    // Voters that will not leave are given nothing.
+    assert!(!pairs(&mut log, RANGE, child) && log.map.draw_due().is_none());
+    settle(&mut log);
+    assert!(pairs(&mut log, RANGE, child));
+}
+
+#[test]
+fn an_heir_returns_without_a_draw_under_earlier_rules_or_among_few_nodes() {
+    for mut log in [under(RulesVersion::V6, 24, 8, 3_600), Testbed::new(8, 8, 3_600)] {
+        let child = split(&mut log, "b");
+        assert!(pairs(&mut log, RANGE, child));
+    }
+}
+
+#[test]
+fn splits_and_merges_together_draw_no_more_than_the_budget() {
+    let (mut log, mut windows) = (Testbed::new(24, 8, 3_600), Vec::new());
+    for _ in 0..20 {
+        windows.push(log.map.window(RANGE));
+        let child = split(&mut log, "b");
+        windows.push(log.map.window(child));
+        merge(&mut log, RANGE, child);
+    }
+    windows.dedup();
+    assert_eq!(windows.len() as u64, 1 + DRAW_BURST);
+}
+
+#[test]
 fn a_merge_wins_back_no_draw() {
-    let mut log = cluster();
+    let mut log = under(RulesVersion::V6, 24, 8, 240);
     let draws = |_: &u32| {
         let child = split(&mut log, "b");
         let has_drawn = log.map.window(child) != log.map.window(RANGE);

@@ -135,7 +135,7 @@ fn a_frozen_range_serves_again_soon_if_a_voter_does_not_consent() {
 #[test]
 #[should_panic(expected = "the range is copied back")]
 fn known_issue_a_range_that_has_moved_for_a_merge_stays_for_a_second_try() {
-    let mut cluster = Cluster::new(9, 2);
+    let mut cluster = Cluster::new(8, 2);
     let nodes = |it: &Cluster| BTreeSet::from_iter(it.map().voters(UPPER).iter().map(|seat| seat.node));
     let home = nodes(&cluster);
     cluster.lose(is_consent_to_absorb);

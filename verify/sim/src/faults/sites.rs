@@ -9,7 +9,7 @@ use countersign_types::{Charter, ProcessId, Role};
 use rand::RngExt;
 
 use super::outages::{FAILOVER, HEARD_WITHIN};
-use crate::scenario::{Scenario, pick};
+use crate::scenario::{CELL_SIZE, Scenario, pick};
 use crate::world::World;
 use crate::{Micros, Mode, Random, SECOND, Verdict};
 
@@ -31,9 +31,9 @@ fn give_sites(charter: &mut Charter) {
 
 impl Scenario {
     /// Half of the clusters are founded with sites, and the others adopt them.
-    pub fn draw_for_sites(random: &mut Random, feeders: usize) -> Self {
+    pub fn draw_for_sites(random: &mut Random, feeders: usize, in_cells: bool) -> Self {
         let mut scenario = loop {
-            let scenario = Self::draw(random, feeders);
+            let scenario = Self::draw(random, feeders, in_cells);
             if scenario.with_role(Role::Node).len() >= 6 {
                 break scenario;
             }
@@ -42,7 +42,9 @@ impl Scenario {
         scenario.keep_only_outages(random);
         scenario.lying_coordinator = liar;
         if random.random() {
-            give_sites(&mut Arc::make_mut(&mut scenario.genesis).charter);
+            let charter = &mut Arc::make_mut(&mut scenario.genesis).charter;
+            give_sites(charter);
+            charter.deal_cells(CELL_SIZE);
             scenario.identities.iter_mut().for_each(|it| it.cluster = scenario.genesis.cluster());
         }
         scenario

@@ -24,12 +24,25 @@ pub struct Exposure {
     ranges: usize,
     /// The voting copies that the nodes hold.
     now: Reach,
-    /// What placement by weight alone, on distinct racks and within sites' shares, would give them on average.
+    /// What placement by weight alone, on distinct racks of each range's cell and within sites' shares, would give them on average.
     by_chance: Reach,
     /// The most that legal moves could give them while the windows stay as they are.
     within_windows: Reach,
     /// Ranges that have had a copy there, or been sent there, at any time.
     ever_held: usize,
+    /// The same for each cell that has one of the nodes.
+    cells: Vec<InCell>,
+}
+
+/// Of the ranges whose seeds pick one cell, or of all ranges in a cluster without cells.
+#[derive(Debug, Default, Serialize)]
+struct InCell {
+    cell: Option<u16>,
+    nodes: Vec<String>,
+    ranges: usize,
+    now: Reach,
+    by_chance: Reach,
+    within_windows: Reach,
 }
 
 /// Copies, and ranges by how many of their copies.
@@ -48,6 +61,16 @@ impl Reach {
         self.any += ranges * u64::from(held > 0);
         self.majority += ranges * u64::from(held > copies / 2);
         self.all += ranges * u64::from(held >= copies);
+    }
+
+    fn and(self, other: &Self) -> Self {
+        let Self { copies, any, majority, all } = *other;
+        Self {
+            copies: self.copies + copies,
+            any: self.any + any,
+            majority: self.majority + majority,
+            all: self.all + all,
+        }
     }
 }
 
@@ -74,17 +97,32 @@ impl Watch {
             ensure!(charter.member(id).is_some_and(|m| m.role == Role::Node), "{name} is not a storage node");
             suspects.insert(id);
         }
-        let (copies, ranges) = (usize::from(charter.limits.copies), map.range_count());
-        let [mut now, mut by_chance, mut within_windows] = std::array::from_fn(|_| Reach::default());
+        let (copies, mut cells) = (usize::from(charter.limits.copies), BTreeMap::<_, InCell>::new());
         for range in map.ranges() {
-            let voters = map.voters(range);
-            now.add(1, voters.iter().filter(|seat| suspects.contains(&seat.node)).count(), voters.len());
-            within_windows.add(1, most_within_window(map, range, &suspects), copies);
+            let (cell, voters) =
+                (cells.entry(map.home(range).map(|it| it.number)).or_default(), map.voters(range));
+            cell.ranges += 1;
+            cell.now.add(1, voters.iter().filter(|seat| suspects.contains(&seat.node)).count(), voters.len());
+            cell.within_windows.add(1, most_within_window(map, range, &suspects), copies);
         }
-        for (held, chance) in chances(&sites(map, &suspects), copies).into_iter().enumerate() {
-            by_chance.add((chance * ranges as f64).round() as u64, held, copies);
+        for (&number, cell) in &mut cells {
+            let is_inside = |node| charter.cell_of(node).map(|it| it.number) == number;
+            let inside = suspects.iter().filter(|&&node| is_inside(node));
+            (cell.cell, cell.nodes) = (number, inside.map(|&node| charter.name(node).to_owned()).collect());
+            for (held, chance) in chances(&sites(map, is_inside, &suspects), copies).into_iter().enumerate() {
+                cell.by_chance.add((chance * cell.ranges as f64).round() as u64, held, copies);
+            }
         }
-        Ok(Exposure { nodes: self.names, ranges, now, by_chance, within_windows, ever_held: self.ever.len() })
+        let sum = |of: fn(&InCell) -> &Reach| cells.values().map(of).fold(Reach::default(), Reach::and);
+        Ok(Exposure {
+            nodes: self.names,
+            ranges: map.range_count(),
+            now: sum(|cell| &cell.now),
+            by_chance: sum(|cell| &cell.by_chance),
+            within_windows: sum(|cell| &cell.within_windows),
+            ever_held: self.ever.len(),
+            cells: cells.into_values().filter(|it| it.cell.is_some() && !it.nodes.is_empty()).collect(),
+        })
     }
 }
 
@@ -112,9 +150,11 @@ fn most_within_window(map: &Map, range: RangeId, suspects: &BTreeSet<ProcessId>)
 type Site = (RangeInclusive<usize>, Vec<[f64; 2]>);
 
 /// A cluster without sites is one. Short of racks, each node counts as one.
-fn sites(map: &Map, suspects: &BTreeSet<ProcessId>) -> Vec<Site> {
+fn sites(map: &Map, is_inside: impl Fn(ProcessId) -> bool, suspects: &BTreeSet<ProcessId>) -> Vec<Site> {
     let (charter, mut sites) = (map.charter(), BTreeMap::<_, Vec<_>>::new());
-    for (id, node) in charter.serving().filter(|&(id, m)| m.role == Role::Node && !map.is_dead(id)) {
+    for (id, node) in
+        charter.serving().filter(|&(id, m)| m.role == Role::Node && !map.is_dead(id) && is_inside(id))
+    {
         sites.entry(charter.site(id)).or_default().push((id, node));
     }
     let site = |nodes: Vec<(ProcessId, &Member)>| {
@@ -179,6 +219,15 @@ impl Exposure {
         });
         say_table(["", "COPIES", "RANGES WITH ANY", "WITH A MAJORITY", "WITH ALL"], rows);
         say("");
+        if !self.cells.is_empty() {
+            let row = |InCell { cell, nodes, ranges, now, by_chance, within_windows }: &InCell| {
+                let [now, chance, most] = [now, by_chance, within_windows].map(|it| it.majority.to_string());
+                [cell.unwrap_or_default().to_string(), ranges.to_string(), now, chance, most, nodes.join(" ")]
+            };
+            let titles = ["CELL", "RANGES", "WITH A MAJORITY", "BY CHANCE", "AT MOST", "NAMED NODES"];
+            say_table(titles, self.cells.iter().map(row));
+            say("");
+        }
     }
 }
 
@@ -196,6 +245,25 @@ mod tests {
         );
         // Suspects on one rack never share a range.
         assert_eq!(chances(&[(0..=3, vec![[2.0, 2.0], honest, honest])], 3), [0.5, 0.5, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn chance_is_counted_within_each_cell() {
+        let mut genesis = countersign_testbed::genesis(30, 15, 7_000);
+        genesis.charter.deal_cells(15);
+        let (map, charter) = (Map::genesis(&genesis).unwrap(), &genesis.charter);
+        let measure = |nodes: [(usize, usize); 2]| {
+            let name = |(cell, at): (usize, usize)| {
+                charter.name(*charter.cells()[cell].nodes.iter().nth(at).unwrap())
+            };
+            Watch::new(nodes.map(|it| name(it).into()).into(), &map).measure(&map).unwrap()
+        };
+        let (together, apart) = (measure([(1, 0), (1, 1)]), measure([(0, 0), (1, 1)]));
+        let [cell] = &together.cells[..] else { panic!("{together:?}") };
+        assert_eq!((cell.cell, cell.nodes.len()), (Some(2), 2));
+        assert!(together.by_chance.majority.abs_diff(cell.ranges as u64 / 35) <= 1, "{together:?}");
+        assert!(together.now.majority.abs_diff(together.by_chance.majority) < 30, "{together:?}");
+        assert_eq!((apart.cells.len(), apart.by_chance.majority, apart.within_windows.majority), (2, 0, 0));
     }
 
     #[test]
