@@ -1,6 +1,6 @@
 # Fewer partners for each node
 
-> **Speed and scale.** No cells: they raise the peak, but not the rate within 10 ms.
+> **Speed and scale.** No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** [Cells are the default](cells.md).
 
 **Problem.** At 450 nodes every node shares ranges with nearly every other, so each link is cold and each message has a packet to itself. On the
 bare network, four partners instead of 35 had cut the round trip fourfold.

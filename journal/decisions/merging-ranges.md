@@ -1,6 +1,6 @@
 # Merging ranges
 
-> **The rules and the command log.** Same nodes, a seal, and no window that the keys have not paid for. **Later reversed in part.** [Operators can waive that](ordered-merges.md).
+> **The rules and the command log.** Same nodes, a seal, and no window that the keys have not paid for. **Later reversed in part.** [Operators can waive that](ordered-merges.md), and [heirs now draw too](merges-that-draw.md).
 
 **Problem.** Purged ranges stayed for ever, each with three copies and a line in every process's map.
 
