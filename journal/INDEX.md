@@ -103,12 +103,13 @@
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
 - [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
+- [Cells](decisions/cells.md). A range keeps its copies among about 15 nodes, which the charter lists. Chosen nodes reach more, and we accept that.
 - [What clients wait for during a repair](decisions/clients-during-a-repair.md). Mostly for a core. No change that we tried kept their p99 within twice the usual, and each cost repair speed, so none is kept.
 - [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. The gap is back for large clusters. Both targets are missed.
 - [A replay fetches its rows ahead](decisions/cold-restarts.md). Reading threads run ahead of the replay, and a node whose writes wait for the disk keeps a shorter log.
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
 - [Prefetches that the processor drops](decisions/dropped-prefetches.md). Our bursts of prefetches mostly did nothing. A node now asks for each copy a few calls ahead, in four steps.
-- [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms.
+- [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Keeping new locks only in a hash table](decisions/hashed-locks.md). Rejected: the trees of locks were a seventh of a node's profile, and taking them out gained nothing.
@@ -221,7 +222,8 @@
 - [A ceiling on the log](decisions/log-growth.md). What one key may add. **Later reversed in part.** A node's share is now earned.
 - [A thousand amendments](decisions/many-amendments.md). Keeping a thousand charters.
 - [The map's digest, and trying a block](decisions/map-digest.md). A Merkle tree, and undoing a block that was tried.
-- [Merging ranges](decisions/merging-ranges.md). Same nodes, a seal, and no window that the keys have not paid for. **Later reversed in part.** Operators can waive that.
+- [Merges that draw](decisions/merges-that-draw.md). A merge draws a new window whenever the upper range can pay, so a lying majority cannot gather its neighbours.
+- [Merging ranges](decisions/merging-ranges.md). Same nodes, a seal, and no window that the keys have not paid for. **Later reversed in part.** Operators can waive that, and heirs now draw too.
 - [Neglect, and refusals that no one hears of](decisions/neglect-and-refusals.md). No batch ends unheard, and no traffic puts off the standby.
 - [Ordered merges, and false alarms](decisions/ordered-merges.md). Operators lift a merge's limits for a week; a return is told from a false death.
 - [Ordering the command log](decisions/ordering-the-log.md). Voting among four approvers. **Later reversed in part.** Neglect is now timed by its outcome.

@@ -1,0 +1,67 @@
+# Cells
+
+> **Speed and scale.** A range keeps its copies among about 15 nodes, which the charter lists. Chosen nodes reach more, and we accept that.
+
+**Problem.** At 450 nodes every node shared ranges with 433 others, so a link carried nine messages a second, and each had a packet to itself. A skeleton with the same messages and no logic did as badly.
+We had [rejected cells once](fewer-partners.md), for doing nothing at low rates. But a prototype at full size took the peak from 1.6 million operations a second to 3.1, and a lost rack's failed requests from 68,000 to 1,600.
+
+The limit is three partners, the rest of one window. With 14 a link carries about 290 messages a second, and a rack's repair still takes only 1.8 times as long as with no cells. [The manual](../../docs/trust/placement.md#the-price-of-cells) has the table by size.
+With sites a lost node's copies stay in its site, where a cell of 15 would have four others, each taking a quarter more. So there the default is 30. That is arithmetic, and was not timed.
+
+Rejected variants of the rules are in [a patch](cells.patch).
+
+## Who deals the cells
+
+| Option | Verdict |
+|---|---|
+| Derive them from positions in the charter | Each retirement would reshuffle them |
+| The tool deals, and operators sign the list in every change | Any two drafts that add a node would conflict, on the weights |
+| **The charter lists them, and a change's list follows from its nodes** | Chosen. Changes keep their bytes and stay independent, and a whole charter may list any fit cells |
+
+The price is that the dealer is part of the rules. A test pins the hash of 1,800 random amendments. It runs only after a change's signatures have been checked, since a hostile list could keep it busy for long.
+
+We first meant the rules to demand 12 nodes and six racks. But one node in a new sixth rack would then have made every other cell unfit. So spare racks are demanded only where there are enough for all. The least size is three more than the copies, which also lets the simulator draw cells.
+
+## Counting within a cell
+
+| A cell's ranges are counted | Verdict |
+|---|---|
+| By its weight | Chance is 1.3% either way at 6,000 ranges, and "full" is 3% |
+| By their seeds | Each death could shift seeds, and every process would hash 180,000 ranges against 30 cells again |
+| **By the copies planned on its nodes** | Chosen. One counter for each cell, which a new charter recomputes from the nodes' loads |
+
+Two deaths put every survivor over a cap that deaths do not raise, and a cap that all have passed restrains nobody. So in a cell it is at least what makes a node full.
+
+## Deaths
+
+The plan was that each death after the fourth takes that node's share off the weight. By arithmetic, the last four nodes of 15 would then share nine times chance's ranges, and liars keep what they once had.
+So the weight falls with the number of live *pairs*, which holds that at the 1.9 times of the fourth death. The fifth death then moves 2.7 nodes' worth of data, where it would have moved 1.4, but to 29 other cells. A first version used the square of the live nodes, and a test showed the last pairs gaining a sixth more.
+
+"Too few racks gives weight zero, unless all cells are so" was a funnel. In a cluster of four racks, a coordinator that declares a lost rack's deaths cell by cell would leave one cell with all the weight. Two racks' loss now never counts against a cell, and no cramped cell is emptied if most are cramped.
+
+## The patient attacker
+
+Nearly all trials had 150 nodes and 30,000 ranges, with lying nodes, for 30 days. Two things were new.
+
+**Liars seized ranges on their way between cells.** With seven liars, in one seed on day 22, where chance gives 238 majorities:
+
+| Rule, each on top of the last | Majorities within a cell | Across cells |
+|---|---|---|
+| A pair cap of 2 between cells | 313 | 78 |
+| The destination must share least with the voters that stay, before the node's cap | 317 | 64 |
+| **The voter that shares most with the new window leaves first** | 324, on day 25 | 20, about one for each pair |
+
+We had guessed that the cap leaked because liars shed their lone copies, which puts their fellows at the node's cap and leaves only the liar. That was a small part. Mostly, a liar's own ranges in flight and those that it has stopped make honest destinations look as bad as its accomplice.
+The last rule turns that against it.
+
+**A cell's losses ratchet.** When half of a cell died around four liars, they went from 1,100 majorities to 1,600, and kept them. In two such seeds, with 15 liars:
+
+| | Over chance |
+|---|---|
+| As it is | 2.1 |
+| Pair caps, or pair targets, before the node's cap | 2.1 |
+| The targets, and only two deaths repaired within the cell | 1.9 |
+
+So it is not the coordinator's choice, and we kept four deaths. Ten cells of which two lose half their nodes in a month are a harsh case: over ten seeds, 7 liars had 1.72 times chance together and 2.07 at worst, and 15 had 1.89 and 2.16. The same 15 without cells, and without such losses, had 1.66 and 1.71 in four seeds.
+
+**A wrong accusation that was the model's.** The honest coordinator was at first reported for leaving nodes full. The model had stopped planning while the ranges that came back to a cell were still resting.
