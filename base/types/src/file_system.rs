@@ -6,7 +6,7 @@
 use std::io;
 use std::path::Path;
 
-/// What direct writes need on any disk: of their memory, their offset and their length.
+/// What direct reads and writes need on any disk: of their memory, their offset and their length.
 pub const DIRECT_ALIGNMENT: usize = 4096;
 
 pub type File = Box<dyn OpenFile>;
@@ -40,6 +40,8 @@ pub enum Caching {
 pub enum Hint {
     /// Every write will keep to [`DIRECT_ALIGNMENT`], and should bypass the page cache.
     DirectWrites,
+    /// The same for every read.
+    DirectReads,
     /// The kernel should not read ahead.
     RandomReads,
 }

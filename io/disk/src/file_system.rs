@@ -128,6 +128,9 @@ impl OpenFile for RealFile {
     fn hint(&self, hint: Hint) {
         _ = match hint {
             Hint::DirectWrites => rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::DIRECT),
+            Hint::DirectReads => {
+                rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::DIRECT | rustix::fs::OFlags::NOATIME)
+            }
             // Noting the time of a read would write to the file system's journal, from the event loop too.
             Hint::RandomReads => rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)
                 .and(rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::NOATIME)),

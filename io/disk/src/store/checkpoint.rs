@@ -47,6 +47,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         }
         drop(retired_buffers.take_unshared());
         shared.delete_retired_tables();
+        shared.tables.age_windows();
         threads::park_timeout(WATCH_EVERY);
     }
     Ok(())

@@ -215,6 +215,12 @@ impl DirStore {
     }
 
     #[cfg(test)]
+    pub(crate) fn windows(&self) -> impl Fn() -> usize + Send + use<> {
+        let tables = self.shared.tables.clone();
+        move || tables.windows()
+    }
+
+    #[cfg(test)]
     pub(crate) fn forget_blocks(&self) {
         self.shared.tables.forget_blocks();
     }

@@ -232,7 +232,8 @@ fn run(
     let tables = &match queue {
         Queue::Lookup => shared.tables.ignoring_warmth(),
         Queue::Listing => shared.tables.clone(),
-        Queue::Walk | Queue::Image => shared.tables.uncached(),
+        Queue::Walk => shared.tables.uncached(),
+        Queue::Image => shared.tables.for_images(),
         Queue::Comparison => shared.tables.thorough(),
     };
     if queue != Queue::Lookup {

@@ -15,6 +15,7 @@ mod store_links;
 mod store_memory;
 mod store_model;
 mod store_space;
+mod store_windows;
 mod wal;
 
 use std::collections::BTreeMap;

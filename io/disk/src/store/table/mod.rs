@@ -20,6 +20,7 @@ mod reading;
 mod released;
 mod small;
 mod warmth;
+mod windows;
 
 use std::io::{self, ErrorKind};
 use std::iter;
@@ -288,6 +289,7 @@ pub struct Tables {
     pub absences: Arc<absences::Absences>,
     fills_cache: bool,
     checks_small_rows: bool,
+    uses_windows: bool,
     pub may_wait: bool,
     minds_warmth: bool,
 }
@@ -311,6 +313,7 @@ impl Tables {
             released: Arc::new(released::Caches::new(cache_bytes / 4)),
             fills_cache: true,
             checks_small_rows: false,
+            uses_windows: false,
             may_wait: true,
             minds_warmth: true,
         })
@@ -321,7 +324,21 @@ impl Tables {
         Self { fills_cache: false, ..self.clone() }
     }
 
-    /// The same, and its scans check the copies of [small] rows too.
+    /// The same, and its long scans read through [windows](mod@windows).
+    pub fn for_images(&self) -> Self {
+        Self { uses_windows: true, ..self.uncached() }
+    }
+
+    #[cfg(test)]
+    pub fn windows(&self) -> usize {
+        self.caches.windows.count()
+    }
+
+    pub fn age_windows(&self) {
+        self.caches.windows.age();
+    }
+
+    /// Like [`Self::uncached`], and its scans check the copies of [small] rows too.
     pub fn thorough(&self) -> Self {
         Self { checks_small_rows: true, ..self.uncached() }
     }

@@ -18,6 +18,7 @@ use super::block::{Address, Cursor, unpack};
 use super::index::{Index, Section};
 use super::inspection::{Inspection, disorder};
 use super::warmth::Warmth;
+use super::windows::{WINDOW_BYTES, Windows};
 use super::{Entry, Facts, Tables, file_name};
 use crate::encryption::Cipher;
 use crate::faults;
@@ -65,6 +66,7 @@ pub struct Caches {
     blocks: Blocks,
     rows: Blocks,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, SeedableRandomState>,
+    pub windows: Windows,
     pub warmth: Warmth,
     /// The copies of [small](super::small) rows can fit in the page cache when the other blocks do not.
     pub small_warmth: Warmth,
@@ -95,6 +97,7 @@ impl Caches {
                 hasher(),
                 Default::default(),
             ),
+            windows: Windows::new(bytes / ROWS_PART),
             warmth: Warmth::default(),
             small_warmth: Warmth::default(),
         }
@@ -455,7 +458,12 @@ impl<'a> Scan<'a> {
             self.edges.partition_point(|edge| edge.abs_diff(near) > wanted_bytes).min(self.edges.len() - 2);
         let between = |one: u32, other: u32| one.min(other)..one.max(other);
         let range = between(near, self.edges[far]);
-        let bytes = self.reading.read(range.clone())?;
+        let Reading { tables, id, .. } = self.reading;
+        // A small range must not read more than its own blocks.
+        let is_long = !self.sections.is_empty() || near.abs_diff(self.edges[0]) >= WINDOW_BYTES / 2;
+        let windowed =
+            (tables.uses_windows && is_long).then(|| tables.caches.windows.read(&tables.folder, id, &range));
+        let bytes = windowed.flatten().map_or_else(|| self.reading.read(range.clone()), Ok)?;
         for block in self.edges[far..].windows(2).map(|pair| between(pair[0], pair[1])) {
             let within = (block.start - range.start) as usize..(block.end - range.start) as usize;
             self.unread.push((block.start, bytes.slice(within)));
