@@ -1,6 +1,6 @@
 # A new copy's image is streamed
 
-> **Speed and scale.** [Reversed](../bugs/repair/stream-given-up.md). One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
+> **Speed and scale.** [Reversed](../bugs/repair/stream-given-up.md), and later [built anew](staged-and-streamed.md). One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 
 **Problem.** Ranges of 222 MB were repaired at 27 to 44 MB/s into a node, for 13 ms of CPU a MB. Both voters hashed the whole range before its first piece left, and the sender then read it again. Nothing was saved for the first 12 s.
 
