@@ -127,8 +127,9 @@
 - [Snapshots and slow leaders](decisions/snapshots-and-slow-leaders.md). In a large cluster, slow nodes hold first and may pause for longer. That cures staged failures on 12 nodes, and has not run at full size.
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
+- [Stream, stage, and then verify](decisions/staged-and-streamed.md). A ledger is copied three times as fast, for under two fifths of the CPU. Clients' p99 stays within twice the usual only while cores are to spare.
 - [The stalls under payments were the generator's](decisions/stalls-under-payments.md). `bench` began its schedule before its 2,000 connections had logged in, and a busy router took seconds to work that backlog off. It now connects first. Processes also enlarge their table of descriptors at their start.
-- [A new copy's image is streamed](decisions/streamed-images.md). Reversed. One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
+- [A new copy's image is streamed](decisions/streamed-images.md). Reversed, and later built anew. One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 - [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
 - [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
 - [What the slowest requests wait for](decisions/the-tail.md). Background work rests, and no longer yields. Idle priority and short turns of the router were tried.

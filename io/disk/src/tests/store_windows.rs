@@ -6,12 +6,12 @@ use super::*;
 
 const ROWS: u64 = 6000;
 
-/// Three runs whose keys alternate. A few rows are larger than a window.
-fn filled(dir: &Path) -> DirStore {
+/// The keys of the checkpoints alternate. A few rows are larger than a window.
+fn filled(dir: &Path, checkpoints: u64) -> DirStore {
     let (_, mut store) = open_node(disk(dir), Options { memory_bytes: 1 << 30 }, Arc::new(|| ())).unwrap();
     let random = &mut seeded(0);
-    for run in 0..3 {
-        for number in (run..ROWS).step_by(3) {
+    for run in 0..checkpoints {
+        for number in (run..ROWS).step_by(checkpoints as usize) {
             let length = if number % 2500 == 77 { 300_000 } else { number as usize % 2000 };
             store.put(Space::Data, key(number), Some(noise(random, length).into()));
         }
@@ -43,7 +43,7 @@ fn piece(
 #[test]
 fn an_image_reads_the_same_rows_through_a_few_windows_which_are_freed_afterwards() {
     let dir = tempfile::tempdir().unwrap();
-    let mut store = filled(dir.path());
+    let mut store = filled(dir.path(), 3);
     let (rows, windows): (Vec<_>, Vec<_>) =
         (0..ROWS).step_by(250).map(|first| piece(&mut store, first..ROWS, 250)).unzip();
     let rows = BTreeMap::from_iter(rows.into_iter().flat_map(Result::unwrap));
@@ -56,7 +56,7 @@ fn an_image_reads_the_same_rows_through_a_few_windows_which_are_freed_afterwards
 #[test]
 fn a_damaged_block_in_a_window_is_found() {
     let dir = tempfile::tempdir().unwrap();
-    let mut store = filled(dir.path());
+    let mut store = filled(dir.path(), 1);
     files_in(&dir.path().join("store"), ".table").iter().for_each(|table| flip_bit(table, 1_000_000));
     assert!(matches!(piece(&mut store, 0..ROWS, usize::MAX).0, Err(DiskError::Damaged(_))));
 }
