@@ -83,9 +83,36 @@ One full node made a router stop reading all its clients. Unread input does not 
 
 One user flooded a tag whose nodes shared a core, and wrote pipelines to other nodes through the same thread. Their p99 went from 7.5 ms to failures before, and from 19.6 ms to 31.3 after, in a debugging build. The two parts were not timed apart.
 
+## The result, and its price
+
+The same commit ran without and with all of this, in turns, on a quiet 32-vCPU guest. Six nodes and three routers shared six cores. Each load ran for 2 s.
+
+| Thousands a second | Before | After |
+|---|---|---|
+| A lone payment's p50, in ms | 2.2; 2.5; 2.3 | 2.5; 2.6; 2.1 |
+| Even customers, 1,024 connections | 10.5; 13.0; 15.4 | 10.6; 11.7; 14.7 |
+| Its p99, in ms | 187; 141; 132 | 243; 272; 207 |
+| **Busy customers** | 10.6; 10.9; 11.7 | **8.4; 7.9; 10.3** |
+| Its p50, and p99, in ms | 42 to 46, and 485 to 598 | 28 to 31, and 397 to 494 |
+| **Those through one bank** | 23.4; 22.2; 23.6 | **16.6; 17.3; 21.3** |
+| Busy customers in deep pipelines | 5.4; 4.8; 5.9 | 6.4; 5.7; 5.8 |
+| Plain reads and writes | 154; 187; 214 | 168; 174; 213 |
+
+So closed loops of busy customers lost 10 to 29% of their peak. The likely causes are the bound on a head's tags, and the one line for jammed keys: wide transactions run one after another, so their width is their rate. Neither was timed alone on a quiet machine. Without that bound the scenario above serves 463 and is slow to recover, so it stays.
+
+Then 49,800 connections offered three times the new peak for 8 s, and 16,600 went on at 60% of it.
+
+| | Served, of the peak | 5 to 9 s afterwards |
+|---|---|---|
+| Even customers | 81% | No failure. p99 of 389 and then 156 ms |
+| Busy customers | 70% | No failure. p99 of 1,589 and then 1,270 ms |
+| Busy customers again | 50% | **A fifth to a quarter were still refused,** with a p99 of 3 s |
+
+**A jam can therefore outlast its overload.** A wide head is itself blocked by other threads' heads, which keeps its keys jammed, and the line may serve less than is offered. It no longer collapses, but this is the next thing to mend. That load was not run without the overload, so it may be slow at that rate anyway.
+
 ## Tests
 
-The scenarios in `transactions/overload.rs` have real nodes that take a fixed number of writes in each tick.
+The scenarios in `transactions/overload.rs` have real nodes that take a fixed number of writes in each tick. Without the gate and the lines for jams, four were seen to fail. The one with ranges down passes without them, and guards against a plain cap.
 
 ## Left open
 
