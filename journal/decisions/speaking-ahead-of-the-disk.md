@@ -27,4 +27,17 @@ The line goes where notes go: on the page before the message leaves, and into th
 
 **Cost.** About 100 bytes on the page for each question or answer in a term of which the disk has no entry yet, or while a note is ahead of the disk. No message, and no sync.
 
-SEEDS
+## A million new seeds
+
+In all of them honest copies fail together and in turn. In three fifths a deposit leaves as soon as its entries are synced, as a node's now does.
+
+| Voters | Seeds | Broke a promise | Stayed stopped |
+|---|---|---|---|
+| Three. 60,000 had a vouch, and 60,000 a lost disk | 920,000 | 0 | 5,398 |
+| Five | 20,000 | 0 | 88 |
+| Three, during a move | 60,000 | 2 | 378 |
+| The same, before this change | 80,000 | 3 | 472 |
+
+**Moves still have a hole,** which is older than this change. In seeds 284368622779 and 284368722971 a voter backs another history after the liar is revoked. In both, the entry that it replaces is the move's first step, and the learner has applied entries that too few voters had.
+In the second, the learner and the liar count as the two witnesses of a membership that is not committed. The older code fails 9499940115, 9499963677 and 9499965920, the last two with an old value.
+`LIAR_SEEDS=284368722971..284368722972 cargo test -p countersign-raft --test raft a_move_keeps_one_history_however` shows one. It is not mended.

@@ -44,12 +44,10 @@ And if one site has two approvers, and one of the other two is down and the last
 
 ## One sync and one round trip
 
-Counting messages in a scenario showed two of each, and then a third and a fourth sync once approvers had theirs.
+A node used to sync its own record of a deposit before that could leave, so the approvers' sync would have been a second one.
+The record is now synced while the deposit is on its way, and both must be there before the write passes. A deposit still waits if its *entries* are not synced, since it would [outrank the next start's](speaking-ahead-of-the-disk.md).
 
-| A write waited for | Cure |
-|---|---|
-| The follower's deposit, and only then the leader's. The follower kept its acknowledgment for up to 10 ms, to share a packet with its confirmations | It sends that at once beside a voter that is out. That costs a packet |
-| Each node's own record of the deposit, before that could leave | The record is synced while the deposit is on its way, and both must be there before the write passes. A deposit still waits if its *entries* are not synced, since it would [outrank the next start's](speaking-ahead-of-the-disk.md) |
+**A wrong guess.** A follower may keep its acknowledgment for 10 ms, so by reading the leader's deposit waited for the follower's. We changed that, and then saw its test pass without the change: an acknowledgment that comes with a deposit was never kept.
 
 The disk's mark that goes with a deposit now covers its entries, and not that record. So a disk that goes back to the instant between the two, at its node's very last deposit, is not found old. It has lost no entry.
 
@@ -61,6 +59,36 @@ The disk's mark that goes with a deposit now covers its entries, and not that re
 | A fixed number in flight | Over a long round trip they all leave at once, and the next deposit waits for the whole of it |
 | **Gather for as long as receipts take beyond their best,** and never while nothing is in flight | Chosen. With room to spare that is no time at all |
 
-Only the last was built. The gap is at most 20 ms, which was the ration. In the scenario, 40 writes take 30 messages while receipts are prompt, and 2 once they take 40 ms.
+Only the last was built. We first capped the gap at the old ration's 20 ms. But one desk takes no more messages than 450 nodes then send, so a slower one would have had an ever longer queue. The cap is now 200 ms. In the scenario, 40 writes take 30 messages while receipts are prompt, and 2 once they take 40 ms.
 
-FIGURES
+## Figures
+
+Six nodes on four cores, with data in memory, in single runs on a machine with a load of 100 to 150. So only large differences mean anything. Times are write p50/p99 in ms.
+
+| `tests/bugs/deposits-are-rationed.py` | All well | A node out | An approver down too |
+|---|---|---|---|
+| Before, 30 members | 1.1/6.6 | 1.5/13 | 1.6/14 |
+| Before, 490 members | 1.0/10 | 4.1/47 | 2.8/45 |
+ROWS
+
+| `tests/bugs/slow-approver-beside-lost-rack.py` | A rack lost | And an approver's syncs take 100 ms |
+|---|---|---|
+| Before | 1.2/4.7 | 1.2/305 |
+SLOW
+
+## A lost site
+
+`cargo run --release -p countersign-approver --example deposits` has 300 nodes send one desk all that it can take, over TLS and into a real log. The depot holds 360,000 deposits, and each has a parcel to itself. These are µs of the desk's CPU, on the same crowded machine.
+
+| Deposits in a message | 1 | 4 | 16 | 64 |
+|---|---|---|---|---|
+| For each message, in five runs | 32 to 46 | 45 to 52 | 84 to 108 | 212 to 322 |
+| With the message's memory asked for at once, in two | 38, 41 | 36, 47 | 85, 89 | 207, 252 |
+| Deposits a second, in those two | 20,000; 24,000 | 72,000; 102,000 | 155,000; 168,000 | 231,000; 293,000 |
+
+So a message with its receipt costs about 35 µs, most of it in the kernel, and a deposit about 3 µs. The log's thread adds 0.1 µs. Half of a deposit's cost is waiting for memory in `Depot::shelve`.
+
+- **A rack's 60,000 deposits a second fit.** They take a fifth of the desk, which leaves room for 23,000 messages: one from each node in 19 ms. With less load, or a quicker core, the gaps shrink by themselves. At that load on such a core, they are about what the ration was.
+- **A site's 600,000 do not.** They would take two such cores, and their 15,000 messages half of another. Writes to one range share a deposit while they wait, so it would slow them and not stop them.
+
+What stands in the way is one thread with a packet for each node. Envelopes through one forwarder for each cell would cut the messages fifteenfold and fill the parcels. Dividing the depot between threads by pair of nodes would do the rest. Neither is built.

@@ -5,7 +5,7 @@
 //! 300 nodes have lost a site of 150. Each sends its next message when it has the receipts for the last, so the desk is as busy
 //! as three threads can keep it. Each deposit has a parcel to itself, which is the worst case. The log is in `TMPDIR`.
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -98,7 +98,11 @@ fn cpu_us(name: &str) -> f64 {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut genesis = testbed::genesis(NODES.into(), 30, 1);
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    genesis.charter.members[usize::from(APPROVER.0)].address = address.to_string();
+    // Only the approver is dialled, but any other member's name would be looked up.
+    for (id, member) in (0u16..).zip(&mut genesis.charter.members) {
+        let unused = SocketAddr::from(([127, 1, (id >> 8) as u8, id as u8], address.port()));
+        member.address = if id == APPROVER.0 { address } else { unused }.to_string();
+    }
     let (keys, folder) = (Testbed::from_genesis(&genesis), tempfile::tempdir()?);
     let (start, disk) =
         (Start::at_genesis(keys.identity(APPROVER), &Arc::new(genesis), 0), Disk::from(&folder));

@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 
 use countersign_types::wire::health::{HealthMessage, MESSAGE_DEPOSITS};
 use countersign_types::wire::history::{PARCEL_DEPOSITS, Parcel};
-use countersign_types::{ProcessId, RangeId, Signed};
+use countersign_types::{ProcessId, RangeId, Signed, prefetch};
 use foldhash::HashMap;
 
 /// A node has room for this many ranges beyond those that the map gives it: new ones, and those that have moved away.
@@ -63,6 +63,18 @@ impl Depot {
         parcel.value.deposits.len() <= PARCEL_DEPOSITS
             && self.counts.get(&parcel.signer).is_none_or(|&count| count < room)
             && !self.holds(parcel.value.peer, parcel.signer)
+    }
+
+    /// Asks for the memory that these parcels will touch. Shelving is mostly a chain of waits for it, and these overlap.
+    pub fn prefetch(&self, parcels: &[Signed<Parcel>]) {
+        let keys = parcels.iter().flat_map(|it| it.value.deposits.iter().map(|d| (pair_of(it), d.range)));
+        let outdated = Vec::from_iter(keys.take(MESSAGE_DEPOSITS).filter_map(|key| self.latest.get(&key)));
+        let outdated =
+            Vec::from_iter(outdated.into_iter().filter_map(|it| Some((self.parcels.get(&it.0)?, it.1))));
+        outdated.iter().for_each(|(it, at)| prefetch::value(&it.parcel.value.deposits[*at]));
+        for (it, _) in outdated {
+            prefetch::value(&self.shelves[&pair_of(&it.parcel)][it.place]);
+        }
     }
 
     /// Returns the parcel and its number, unless the depot held all that it says already.

@@ -110,6 +110,7 @@ impl Desk {
                         self.marks.insert(from.id, *mark);
                     }
                 }
+                self.depot.prefetch(&parcels);
                 for parcel in parcels.into_iter().take(MESSAGE_DEPOSITS).filter(|it| it.signer == from.id) {
                     self.take(now_ms, from, parcel);
                 }

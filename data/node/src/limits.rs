@@ -242,9 +242,8 @@ pub const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
 pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
 /// A node waits for no answer to its claims from an approver that has been silent for this long.
 pub const APPROVER_SILENT_MS: Millis = 5 * HEARTBEAT_MS / 2;
-/// The longest that deposits gather. A thousand nodes then send an approver 50,000 messages a second, which it can take.
-pub const MOST_DEPOSIT_GAP_MS: Millis = 20;
-/// Parcels are sent again after twice their usual wait, so that repeats do not swell a queue. It counts as this at most.
+/// The most that a parcel's usual wait counts for. It sets how long deposits gather, and when parcels are sent again. A
+/// thousand nodes then send an approver 5,000 messages a second.
 pub const MOST_DEPOSIT_WAIT_MS: Millis = 200;
 /// For each peer. They hold a deposit for each of a thousand ranges.
 pub const PARCELS_IN_FLIGHT: usize = 32;

@@ -68,8 +68,7 @@ impl Depositor {
                 (!parcels.is_empty()).then(|| HealthMessage::Deposit(parcels, mark.clone())),
             );
         }
-        let patience_ms =
-            env.peers.patience(PROBE_MS).max(2 * self.pace.usual_ms().min(MOST_DEPOSIT_WAIT_MS));
+        let patience_ms = env.peers.patience(PROBE_MS).max(self.pace.patience_ms());
         due.iter_mut().for_each(|it| it.due_ms = now + patience_ms);
         !due.is_empty()
     }

@@ -6,7 +6,7 @@ use countersign_types::disk::Lsn;
 use countersign_types::wire::history::{Deposit, Parcel, ParcelId};
 use countersign_types::{Millis, ProcessId, RangeId, Signed};
 
-use crate::limits::MOST_DEPOSIT_GAP_MS;
+use crate::limits::MOST_DEPOSIT_WAIT_MS;
 
 pub(super) struct Sent {
     pub(super) parcel: Signed<Parcel>,
@@ -48,13 +48,18 @@ impl Pace {
         self.least_ms = Some(self.least_ms.map_or(took_ms, |least_ms| least_ms.min(took_ms)));
     }
 
-    pub(super) fn usual_ms(&self) -> Millis {
+    /// Repeats must not swell a queue.
+    pub(super) fn patience_ms(&self) -> Millis {
+        2 * self.usual_ms().min(MOST_DEPOSIT_WAIT_MS)
+    }
+
+    fn usual_ms(&self) -> Millis {
         self.eightfold_ms / 8
     }
 
     /// For how long after the last parcels no others are packed, unless those are held sooner.
     pub(super) fn gap_ms(&self) -> Millis {
-        self.usual_ms().saturating_sub(self.least_ms.unwrap_or(0)).min(MOST_DEPOSIT_GAP_MS)
+        self.usual_ms().saturating_sub(self.least_ms.unwrap_or(0)).min(MOST_DEPOSIT_WAIT_MS)
     }
 }
 

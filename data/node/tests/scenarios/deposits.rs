@@ -10,7 +10,7 @@ use countersign_types::{Charter, Message, ProcessId, Role, RulesVersion, Signed,
 
 use crate::claims::place_approvers;
 use crate::cluster::{Cluster, Sent, bytes};
-use crate::in_turn::{assert_is_not_gone, go_on_without};
+use crate::in_turn::assert_is_not_gone;
 use crate::parting::deny_a_write;
 
 /// One of the three voters of every range is out, and is never declared dead.
@@ -19,8 +19,10 @@ fn beside_a_lost_node(ranges: usize, change: impl FnOnce(&mut Charter)) -> Clust
     change(&mut genesis.charter);
     let mut cluster = Cluster::found(genesis, 0);
     cluster.run(5_000);
-    let lost = cluster.voters()[2];
-    go_on_without(&mut cluster, lost);
+    // Like most ranges, these are idle when it fails.
+    cluster.crash(cluster.voters()[2]);
+    cluster.run(2_000);
+    cluster.write("c");
     cluster.run(1_000);
     cluster
 }

@@ -23,7 +23,7 @@ fn each_cast() -> impl Iterator<Item = (Cluster, [ProcessId; 3])> {
 }
 
 /// The next write then takes no time, so no approver sees the liar's disk grow.
-pub fn go_on_without(cluster: &mut Cluster, node: ProcessId) {
+fn go_on_without(cluster: &mut Cluster, node: ProcessId) {
     cluster.crash(node);
     cluster.write("c");
 }

@@ -189,8 +189,6 @@ impl<C: Change> Raft<C> {
             && accounts.is_voter
             && self.has_three_voters()
             && accounts.voters().all(|account| !account.is_late && account.is_met && account.debt.is_none())
-            // The leader's deposit would have to wait for this copy's.
-            && !(env.is_apart() && accounts.voters().any(|account| env.is_out(account.seat.node)))
     }
 
     /// Its owner had room for the slice after `after` only through `through`, and has more now. The leader cannot tell

@@ -180,6 +180,12 @@ fn a_move_keeps_one_history_beside_a_liar() {
 }
 
 #[test]
+#[should_panic(expected = "backs another history")]
+fn known_issue_a_liar_and_a_learner_replace_no_step_of_a_move_that_a_restarted_voter_has_passed() {
+    outcome(Cast::Move, 284_368_722_971, &range::plan(284_368_722_971), false).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
 fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
     outcome(Cast::Move, 8_589_934_978, &range::plan(8_589_934_978), false).unwrap();
