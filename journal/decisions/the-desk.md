@@ -63,18 +63,22 @@ Only the last was built. We first capped the gap at the old ration's 20 ms. But 
 
 ## Figures
 
-Six nodes on four cores, with data in memory, in single runs on a machine with a load of 100 to 150. So only large differences mean anything. Times are write p50/p99 in ms.
+Six nodes on four cores, with data in memory, on a machine whose 32 cores had a load of 60 to 150. So only large differences mean anything. Each cell has two runs' write p50/p99, in ms.
 
 | `tests/bugs/deposits-are-rationed.py` | All well | A node out | An approver down too |
 |---|---|---|---|
-| Before, 30 members | 1.1/6.6 | 1.5/13 | 1.6/14 |
-| Before, 490 members | 1.0/10 | 4.1/47 | 2.8/45 |
-ROWS
+| Before, 30 members | 1.1/6.6; 1.3/5.6 | 1.5/13; 1.8/6.0 | 1.6/14; 1.7/6.0 |
+| Before, 490 members | 1.0/10; 1.1/4.7 | 4.1/47; 22/46 | 2.8/45; 21/47 |
+| After, 30 members | 1.6/20; 1.0/5.6 | 5.2/39; 2.2/9.9 | 4.9/55; 2.1/12 |
+| After, 490 members | 1.0/7.0; 1.4/6.5 | 2.7/35; 2.8/26 | 2.0/23; 2.3/9.7 |
+
+The ration is gone from the medians. **That p99 at most doubles is not shown:** that held in two of these eight cases, and the script's own test failed in the second run. It needs a quiet machine.
+In a small cluster the approvers' sync costs about half a millisecond.
 
 | `tests/bugs/slow-approver-beside-lost-rack.py` | A rack lost | And an approver's syncs take 100 ms |
 |---|---|---|
-| Before | 1.2/4.7 | 1.2/305 |
-SLOW
+| Before | 1.2/4.7; 1.6/6.1 | 1.2/305; 1.7/365 |
+| After | 1.7/23; 1.9/6.3 | 1.8/9.4; 2.1/8.3 |
 
 ## A lost site
 

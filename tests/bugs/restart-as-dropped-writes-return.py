@@ -14,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from kit import Cluster, Err, isolate, now, verdict
+from kit_old_disks import lose_depots
 from kit_operators import fill
 
 isolate()
@@ -29,7 +30,7 @@ def failing() -> int:
 
 
 with c:
-    others, disk = [*c.named(role="approver"), "n2"], c.processes["n1"]["data_dir"]
+    others, disk = [*c.named(role="coordinator"), "n2"], c.processes["n1"]["data_dir"]
     fill(c.conn(), [(key, "before") for key in KEYS])
     time.sleep(2)
     c.stop(others)
@@ -39,10 +40,11 @@ with c:
     for value in ("lost", "lost too"):
         fill(c.conn(), [(key, value) for key in KEYS])
     c.stop(["n1", "n3"])
+    lose_depots(c, approvers := c.named(role="approver"))
     for folder in (c.dir / "run/n1", c.dir / "run/n3", disk):
         shutil.rmtree(folder)
     shutil.move(c.scratch / "backup", disk)
-    for name in [*others, "n1"]:
+    for name in [*approvers, *others, "n1"]:
         c.start(name)
     time.sleep(5)
     c.enact("vouch")

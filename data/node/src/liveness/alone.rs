@@ -366,6 +366,8 @@ impl Alone {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::wire::health::Rivals;
+
     use super::*;
 
     #[test]
@@ -380,9 +382,10 @@ mod tests {
                         nodes[at].note_answer(peer, word, now);
                     }
                     (now >= from_ms).then(|| nodes[at].note_unanswered(peer, now));
-                    // No approver is there to choose.
-                    nodes[at].claims.note_unanswering(ProcessId(2), (3..7).map(ProcessId).collect(), now);
-                    nodes[at].claims.find_away(0, || false, now);
+                    // Approvers leave the choice to them.
+                    let read = Some((0, u64::MAX, Millis::MAX));
+                    let answer = Rivals { read, granted: [peer].into(), ..Rivals::default() };
+                    (2..5).for_each(|id| nodes[at].claims.note_rivals(ProcessId(id), answer.clone(), 0, now));
                     let (own, patience_ms, approvers_miss) = (Fitness::Fit, SILENT_AFTER_MS, &|_| false);
                     nodes[at].tick(Outlook {
                         me,

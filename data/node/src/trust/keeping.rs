@@ -6,18 +6,16 @@
 
 use std::collections::BTreeMap;
 
-use countersign_raft::Raft;
 use countersign_types::disk::DiskError;
 use countersign_types::order::Seat;
 use countersign_types::wire::health::{HealthMessage, MESSAGE_DEPOSITS};
 use countersign_types::wire::history::{Bond, Parcel};
-use countersign_types::{Feature, ProcessId, Role, Signed, codec};
+use countersign_types::{ProcessId, Role, Signed, codec};
 
 use super::notebook::Notebook;
-use crate::env::Env;
+use super::words;
 use crate::executor::Executor;
 use crate::limits::*;
-use crate::range::state::Verified;
 use crate::storage::record::{Line, Record};
 
 /// Takes what the disk and the page have from earlier starts.
@@ -42,23 +40,13 @@ fn hand_in(executor: &mut Executor, (.., deposit): &Line) {
     });
 }
 
-fn lines_of(raft: &Raft<Verified>, env: &Env, lines: &mut Vec<Line>) {
-    // UNTIL-SIGNED: the release before would keep a line for its own node for ever.
-    let is_known = |peer| peer != env.me || env.chain.map().charter().has(Feature::KeptWords);
-    raft.unsaved(|peer, bond, deposit| lines.extend(is_known(peer).then_some((peer, bond, deposit))));
-}
-
-/// For a copy that is about to give its word.
-pub fn jot(raft: &Raft<Verified>, env: &mut Env) {
-    let mut lines = Vec::new();
-    lines_of(raft, env, &mut lines);
-    lines.into_iter().for_each(|line| env.local.notebook.jot(line));
-}
-
 fn unsaved(Executor { env, replicas, unborn, .. }: &Executor) -> Vec<Line> {
-    let mut lines = Vec::new();
-    replicas.all().map(|it| &it.state.raft).chain(unborn.all()).for_each(|it| lines_of(it, env, &mut lines));
-    lines
+    replicas
+        .all()
+        .map(|it| &it.state.raft)
+        .chain(unborn.all())
+        .flat_map(|it| words::unsaved(it, env))
+        .collect()
 }
 
 fn jot_anew(executor: &mut Executor) -> Result<(), DiskError> {

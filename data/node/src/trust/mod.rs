@@ -14,3 +14,4 @@ pub mod seconds;
 pub mod signers;
 pub mod unborn;
 pub mod untold;
+pub mod words;

@@ -34,7 +34,7 @@ impl Unborn {
         let mut out = Vec::new();
         let empty = self.0.get_mut(&range)?;
         empty.step(asker, question, |_, _| Verdict::Refuse, env, &mut out);
-        super::keeping::jot(empty, env);
+        super::words::jot(empty, env);
         out.into_iter().find_map(|it| {
             if let Output::Send { term, message, .. } = it { Some((term, message)) } else { None }
         })
