@@ -72,7 +72,7 @@ Six nodes on four cores, with data in memory, on a machine whose 32 cores had a 
 | After, 30 members | 1.6/20; 1.0/5.6 | 5.2/39; 2.2/9.9 | 4.9/55; 2.1/12 |
 | After, 490 members | 1.0/7.0; 1.4/6.5 | 2.7/35; 2.8/26 | 2.0/23; 2.3/9.7 |
 
-The ration is gone from the medians. **That p99 at most doubles is not shown:** that held in two of these eight cases, and the script's own test failed in the second run. It needs a quiet machine.
+The ration is gone from the medians. **That p99 at most doubles is not shown:** that held in three of these eight cases, and the script's own test failed in the second run. It needs a quiet machine.
 In a small cluster the approvers' sync costs about half a millisecond.
 
 | `tests/bugs/slow-approver-beside-lost-rack.py` | A rack lost | And an approver's syncs take 100 ms |
