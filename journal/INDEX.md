@@ -146,6 +146,7 @@
 - [An even hour, and memory within its setting](decisions/even-store.md). Cold rows come from threads, memory goes back early, and deleted stretches are cut out.
 - [Getting out of a full disk](decisions/full-disks.md). Room that is kept for deleting.
 - [Memory for the node](decisions/memory-for-the-node.md). One derived account, room as a part of what is free, and replies that are paged locally.
+- [No backup or archive is plain text unasked](decisions/no-plain-backups-unasked.md). A new one is refused until operators have chosen, they can choose once in a file beside the charter, and `dev` chooses for its clusters.
 - [The state store: our own tree over lsm-tree's tables](decisions/state-store.md). Our own tree over a library's tables. **Later reversed in part.** The tables are now our own too.
 - [Choosing the store again](decisions/store-again.md). Our own tree stays, after a fair comparison with RocksDB and Fjall.
 - [The tenth minute, and what bounds it](decisions/the-tenth-minute.md). Aged payments, postings and cold reads run about 1.4 to 1.6 times as fast as in `5afc9e75`, and expiry adds 4%. **Not met:** 47,000 payments, 30,000 postings, or 40,000 cold operations within 10 ms.
@@ -166,6 +167,8 @@
 - [Counting a restore's batches](decisions/counting-a-restores-batches.md). Each batch of a restore changes its keys' stage, so a range that goes back is noticed whatever made it do so.
 - [Deposits for a copy that is out](decisions/deposits.md). Approvers hold the hash of what a node backs without a peer, so that failures in turn lose nothing to a liar. Why followers no longer promise before their sync.
 - [Sending entries while the leader syncs them](decisions/early-entries.md). In a small cluster, followers write an entry at once and promise it only on the leader's word. A write then waits for one sync's time, and not for two.
+- [Where a feeder's key ends](decisions/ending-a-feeders-key.md). Manifests name the keys that the charter has ended, and none of those signs a later one.
+- [Fencing the first cluster](decisions/fencing-the-first-cluster.md). Operators sign a fence that leaders enforce, the feeder proves when every leader knows of it, and a planned promotion waits for that proof.
 - [The floor and the claim](decisions/floor-and-claim.md). Writes wait behind an unknown one, and a read is dated by the keys that writes name.
 - [When a node may go on without a peer](decisions/going-on-alone.md). Decided once for each pair of nodes, on the node's own evidence. Also a flooding liar, and a slow voter beside a lost one.
 - [One rack holds both ends of a move](decisions/joint-moves.md). Both ends of a move share one vote.
@@ -321,6 +324,7 @@
 - [A dropped snapshot could be read again](bugs/backups/dropped-snapshot-comes-back.md)
 - [An epoch on a log that was behind brought a revoked key back](bugs/backups/epoch-restores-revoked-key.md)
 - [Snapshots that were repeated in an outage blamed sound ranges](bugs/backups/first-drops-fill-window.md)
+- [A follower retried an expired token for ever](bugs/backups/follower-retries-refusals.md)
 - [A restore went on although a range had not closed its keys](bugs/backups/full-list-leaves-keys-open.md)
 - [A full tag or a nearly full disk stopped a standby](bugs/backups/full-tag-stops-standby.md)
 - [Giving up a few keys erased a standby](bugs/backups/give-up-erases-standby.md)
@@ -341,6 +345,7 @@
 - [A merge could leave a restore that no one could give up](bugs/backups/merge-overfills-closed-keys.md)
 - [A standby applied a beat twice after feeders went on from a mirror](bugs/backups/mirror-makes-standby-add-twice.md)
 - [Damage that a promotion does not need blocked it](bugs/backups/needless-damage-blocks-promotion.md)
+- [Earlier releases' backups did not demand `--allow torn`](bugs/backups/old-backup-lacks-torn-guard.md)
 - [One failed request stopped a backup to S3](bugs/backups/one-s3-fault-stops-backup.md)
 - [An outage of two minutes ended `standby follow`](bugs/backups/outage-ends-follower.md)
 - [A planned switch trusted the feeder's date](bugs/backups/planned-switch-trusts-date.md)

@@ -33,6 +33,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
         home = c.scratch / f"feeder{number}"
         [os.chown(path, USERS[number], GROUP) for path in [home, *home.iterdir()]]
         options = ["--key", home / "key", "--charter", charter, "--data-dir", home / "data", "--to", archive]
+        options.append("--plain")
         log = (c.scratch / f"feeder{number}.log").open("w")
         return c.spawn(
             [BIN / "countersign", "feeder", *options],

@@ -55,7 +55,7 @@ with Cluster(**size, feeders=1) as source, Cluster(**size, port=6500, base_port=
 
     after, deadline = stamp(), now() + 15
     while (
-        done := standby.cli("standby", "promote", *options, "--after", after)
+        done := standby.cli("standby", "promote", *options, "--after", after, "--allow=unfenced")
     ).returncode and now() < deadline:
         time.sleep(3)
     print(done.stdout + done.stderr)

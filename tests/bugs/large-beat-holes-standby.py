@@ -28,7 +28,7 @@ with (
     c.send(["feeder1"], signal.SIGCONT)
     time.sleep(1)
     cut_off = datetime.datetime.now(datetime.UTC).strftime("%FT%TZ")
-    standby.run("standby", "promote", *options, "--after", cut_off)
+    standby.run("standby", "promote", *options, "--after", cut_off, "--allow=unfenced")
     found = len(standby.conn()("RANGE", "key:", "key;")) // 2
     verdict(
         found == COUNT, f"the promotion exits 0, and the standby has {found} of {COUNT} acknowledged keys"

@@ -37,7 +37,7 @@ with (
     ended = follower.poll()
     print("the follower:", ended, log.read_text()[-100:])
     for _ in range(3):
-        done = standby.cli("standby", "promote", *options, "--after", stamp())
+        done = standby.cli("standby", "promote", *options, "--after", stamp(), "--allow=unfenced")
         print("promote:", done.returncode, done.stdout, done.stderr[-100:])
         if not done.returncode:
             break

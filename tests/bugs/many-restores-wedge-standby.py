@@ -39,7 +39,7 @@ with (
     print("the follower:", ended, log.read_text()[-400:])
     for _ in range(3):
         after = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
-        done = standby.cli("standby", "promote", *options, "--after", after)
+        done = standby.cli("standby", "promote", *options, "--after", after, "--allow=unfenced")
         print("promote:", done.returncode, done.stdout, done.stderr[-300:])
         if not done.returncode:
             break

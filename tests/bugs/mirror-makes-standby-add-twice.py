@@ -61,7 +61,12 @@ with Cluster(**size, feeders=2) as source, Cluster(**size, port=6500, base_port=
         source.start(name)
     time.sleep(3)
     done = standby.cli(
-        "standby", "promote", *[mirror if it == archive else it for it in options], "--after", stamp()
+        "standby",
+        "promote",
+        *[mirror if it == archive else it for it in options],
+        "--after",
+        stamp(),
+        "--allow=unfenced",
     )
     print(done.stdout + done.stderr, end="")
     if done.returncode:

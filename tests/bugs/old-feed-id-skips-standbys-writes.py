@@ -25,7 +25,7 @@ with Cluster(nodes=3, racks=3, ranges=2, feeders=1) as source:
         options = make_standby(source, standby)
         assert source.conn()("SET", "last", 1) == b"OK"
         saved = b"0" if os.environ.get("CONTROL") else read_through(source, b"last")[2]
-        standby.cli("standby", "promote", *options, "--after", date(), check=True)
+        standby.cli("standby", "promote", *options, "--after", date(), "--allow=unfenced", check=True)
 
         client, reader = standby.conn(), Conn(feed_address(standby), standby.password)
         missing, errors = set(), set()

@@ -36,7 +36,7 @@ with Cluster(**size, feeders=1) as source, Cluster(**size, port=6500, base_port=
     assert client.pipe([("SET", key, 1) for key in payments]) == [b"OK"] * len(payments)
     client.close()
     after = stamp()
-    done = standby.cli("standby", "promote", *options, "--after", after)
+    done = standby.cli("standby", "promote", *options, "--after", after, "--allow=unfenced")
     print(f"--after {after} exits {done.returncode}: {done.stdout}{done.stderr}", end="")
     if done.returncode:
         verdict(not os.environ.get("CONTROL"), "the promotion was refused")

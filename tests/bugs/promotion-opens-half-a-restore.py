@@ -42,7 +42,7 @@ with (
         source.run(*restore, "--resume")
 
     after = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
-    done = standby.cli("standby", "promote", *options, "--after", after)
+    done = standby.cli("standby", "promote", *options, "--after", after, "--allow=unfenced")
     found = standby.conn().pipe([("EXISTS", f"old/{key}") for key in KEYS])
     print(done.stdout, done.stderr, standby.cli("health").stdout)
     verdict(

@@ -46,7 +46,7 @@ with (
     time.sleep(2)
     if away := not os.environ.get("CONTROL"):
         c.stop([survivor], signal.SIGTERM)
-    must(c.cli("standby", "promote", *feed, "--after", stamp()))
+    must(c.cli("standby", "promote", *feed, "--after", stamp(), "--allow=unfenced"))
     served = lambda: sum(reply == b"v" for reply in c.conn().pipe([("GET", key) for key in keys]))
     assert served() == len(keys)
     time.sleep(1)

@@ -63,7 +63,7 @@ with (
     if follower.poll() is not None:
         follow()
     time.sleep(8)
-    print(said(done := c.cli("standby", "promote", *options, "--after", cut_off)))
+    print(said(done := c.cli("standby", "promote", *options, "--after", cut_off, "--allow=unfenced")))
     if done.returncode:
         verdict(not os.environ.get("CONTROL"), "the promotion was refused")
     found = c.conn().pipe([("EXISTS", key) for key in keys])

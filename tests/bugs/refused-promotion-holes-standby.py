@@ -63,7 +63,7 @@ with (
         print(refused.stdout + refused.stderr, end="")
         assert refused.returncode and "loss-after-" in refused.stderr
 
-    done = standby.cli("standby", "promote", *options, "--after", stamp())
+    done = standby.cli("standby", "promote", *options, "--after", stamp(), "--allow=unfenced")
     print(done.stdout + done.stderr, end="")
     if done.returncode:
         verdict(advice and not os.environ.get("CONTROL"), "the promotion was refused")

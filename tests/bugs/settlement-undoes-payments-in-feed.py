@@ -66,7 +66,7 @@ with (
 
     first = client("MGET", customer, "pay")
     after = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
-    print(standby.run("standby", "promote", *options, "--after", after))
+    print(standby.run("standby", "promote", *options, "--after", after, "--allow=unfenced"))
     c.run("feed", "verify", c.dir / "feed")
     print([it for _, it in Conn(feed_address(c), c.password)("XRANGE", "feed:pay", "-", "+") if b"op1" in it])
     second = standby.conn()("MGET", customer, "pay")

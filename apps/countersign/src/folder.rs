@@ -4,6 +4,8 @@
 //! charter          the genesis and later charters
 //! keys/NAME.key    each member's secret key; `observer` is for status, alerts, locate and audit
 //! keys/NAME.disk-key  the key of its data folder
+//! keys/identity    opens the backups and the archive of a cluster that `dev` has made
+//! encrypt-to       the keys to which those are encrypted, unless a command names others
 //! users.toml       the routers' users
 //! password         of the user `default`
 //! console-password of the console's user
@@ -49,6 +51,10 @@ impl Folder {
 
     pub fn disk_key(&self, name: &str) -> PathBuf {
         countersign_credentials::usual_disk_key(&self.key(name), name)
+    }
+
+    pub fn identity(&self) -> PathBuf {
+        self.keys().join("identity")
     }
 
     pub fn users(&self) -> PathBuf {

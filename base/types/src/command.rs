@@ -581,6 +581,8 @@ pub enum Lack {
     Tag,
     #[error("the transaction is too large")]
     Size,
+    #[error("the cluster is fenced")]
+    Fence,
 }
 
 /// The step that stopped a [`Write::Steps`].

@@ -29,6 +29,8 @@ pub enum Failure {
     Restoring,
     #[error("other transactions kept one of its keys locked until its time ran out; nothing was written")]
     Contended,
+    #[error("operators have fenced this cluster, so that another can take its place; nothing was written")]
+    Fenced,
     /// The command breaks a limit.
     #[error("{0}")]
     Invalid(String),

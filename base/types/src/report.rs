@@ -110,6 +110,8 @@ pub enum Kind {
     FeedGap,
     /// A process has more acts to record than the command log takes from it for now.
     RecordsDelayed,
+    /// A feeder goes on with an archive that is not encrypted, and operators have not said that this is meant.
+    PlainArchive,
 }
 
 impl Kind {
@@ -140,6 +142,7 @@ impl Kind {
             | ForkedRange
             | FeedStalled
             | FeedGap
+            | PlainArchive
             | RecordsDelayed
             | RivalHead
             | UnreachableDestination

@@ -134,6 +134,7 @@ fn could_observe(reporter: Role, report: &Report, accused: Option<Role>) -> bool
             reporter == Role::Node
         }
         FeedGap => matches!(reporter, Role::Node | Role::Reader) && accused == Some(reporter),
+        PlainArchive => reporter == Role::Reader && accused == Some(reporter),
         RecordsDelayed => {
             matches!(reporter, Role::Node | Role::Router | Role::Reader) && accused == Some(reporter)
         }

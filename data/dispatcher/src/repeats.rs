@@ -193,6 +193,7 @@ fn lack_of(result: &Outcome) -> Option<Lack> {
         Err(Failure::Invalid(_)) => Some(Lack::Size),
         Err(Failure::DiskFull) => Some(Lack::Disk),
         Err(Failure::TagFull) => Some(Lack::Tag),
+        Err(Failure::Fenced) => Some(Lack::Fence),
         Err(_) => None,
     }
 }

@@ -52,6 +52,8 @@ pub struct Closing {
     last: Option<Arc<Cut>>,
     cut: Cut,
     charter: u32,
+    /// Every range is asked through its log, so that the cut has even the writes of its beat that are still under way.
+    pub is_thorough: bool,
     /// The highest beat among the stamps that majorities have applied.
     pub highest: Beat,
     begun_ms: Millis,
@@ -131,6 +133,7 @@ impl Closing {
         Self {
             cut: Cut { beat, closed_ms: now.unix_ms, majority: usize::MAX, ..Cut::default() },
             charter,
+            is_thorough: false,
             highest: 0,
             pulse,
             last,
@@ -180,7 +183,7 @@ impl Closing {
         if !self.has_listened || !std::mem::take(&mut self.has_news) {
             return None;
         }
-        let Self { open, witnesses, cut, last, highest, height, .. } = self;
+        let Self { open, witnesses, cut, last, highest, height, is_thorough, .. } = self;
         let end = Stamp::end_of(cut.beat);
         let counts = |it: &&Overruling| asking::counts(it, map);
         let is_new = |it: &Overruling| last.as_ref().is_some_and(|last| !last.overrulings.contains(it));
@@ -196,6 +199,7 @@ impl Closing {
             range.note_dues(&words);
             let (due, parts) =
                 (range.due(witnesses).map_or(end, |due| due.min(end)), sweep::divide(&range.span, &words));
+            let due = if *is_thorough { end } else { due };
             let agreed = parts.iter().map(|it| agreed(&words, &it.start, majority).filter(|it| it.1 >= due));
             let continuity = range.is_continuous(witnesses, &cut.witnesses);
             let is_overruled = |overruled: &[Overruling]| overruled.iter().filter(counts).any(is_new);

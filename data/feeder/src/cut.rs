@@ -7,6 +7,8 @@ use countersign_types::wire::feed::{Custody, Stretch};
 use countersign_types::{Bytes, Millis, ProcessId, Span};
 use serde::{Deserialize, Serialize};
 
+use crate::fence::Fence;
+
 /// Two cuts fix the records between them, so any feeder can gather a beat, again and alike. Archives store this encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
@@ -18,6 +20,9 @@ pub struct Cut {
     /// Every write that was acknowledged before the archive had this earlier beat lies within the cut. Its manifest stores it.
     #[serde(skip)]
     pub closed_after: Beat,
+    /// Its manifest stores this too.
+    #[serde(skip)]
+    pub fence: Fence,
     /// The last stamp within the cut, for the homes from each key on. The first key is the empty one.
     pub(crate) frontier: Vec<(Bytes, Stamp)>,
     /// A majority of the range with the fewest voters. Ranges take a while to follow a change of the charter's `copies`.

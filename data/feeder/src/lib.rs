@@ -10,6 +10,7 @@ mod asking;
 mod closing;
 mod coverage;
 mod cut;
+mod fence;
 mod gathering;
 mod limits;
 mod lookout;
@@ -27,6 +28,7 @@ use countersign_types::wire::feed::FeedMessage;
 use countersign_types::{Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, Role};
 
 pub use crate::cut::Cut;
+pub use crate::fence::Fence;
 use crate::gathering::{Gathering, Page};
 use crate::limits::{MAX_EVENTS, MAX_WAITING_CUTS};
 use crate::pacer::Pacer;

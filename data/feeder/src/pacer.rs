@@ -12,6 +12,7 @@ use countersign_types::{Bytes, Machine, Millis, Now, Outbox, ProcessId, Role};
 
 use crate::closing::Closing;
 use crate::cut::Cut;
+use crate::fence::{Fence, Proof};
 use crate::limits::{LEAST_BEAT_MS, NODE_BEAT_BYTES};
 use crate::lookout::Lookout;
 
@@ -29,6 +30,7 @@ pub struct Pacer {
     has_cut: bool,
     /// Another feeder has begun a beat after the one that is being closed, so recent writes may lie beyond its cut.
     is_outrun: bool,
+    proof: Proof,
     pub lookout: Lookout,
     newest: Option<Arc<Cut>>,
     closing: Option<Closing>,
@@ -55,6 +57,7 @@ impl Pacer {
             highest: first.max(last.as_ref().map_or(0, |it| it.beat + 1)),
             has_cut: false,
             is_outrun: false,
+            proof: Proof::default(),
             lookout: Lookout::default(),
             archived: last.clone().map(|it| (it.clone(), it.beat)),
             stored: last.as_ref().map_or(0, |it| it.beat),
@@ -129,6 +132,7 @@ impl Pacer {
             (self.highest, self.next_at_ms) = (stamped, 0);
             return None;
         }
+        cut.fence = self.proof.note_cut(router.log().map().charter(), self.is_outrun);
         if std::mem::take(&mut self.is_outrun) {
             cut.closed_ms = self.newest.as_ref().map_or(0, |it| it.closed_ms);
         } else {
@@ -161,7 +165,9 @@ impl Pacer {
             (self.highest, self.next_at_ms) = (self.highest + 1, now.steady_ms + self.beat_ms);
             let begun = Begun { beat: self.highest, charter: router.charter().number, feeder: self.run };
             let pulse = self.pulse.insert(router.log().identity().sign(begun)).clone();
-            self.closing = Some(Closing::new(pulse, self.newest.clone(), router.log().map(), now));
+            let map = router.log().map();
+            let closing = self.closing.insert(Closing::new(pulse, self.newest.clone(), map, now));
+            closing.is_thorough = self.proof.fence(map.charter()) == Fence::Rising;
         }
         let Some(closing) = &mut self.closing else { return self.release(router, out) };
         closing.follow_map(router.log().map());

@@ -89,6 +89,7 @@ impl Frame {
             Failure::Overloaded => Frame::Overloaded,
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),
+            Failure::Fenced => Frame::error("FENCED", failure),
             Failure::Disputed(_) => Frame::error("DISPUTED", failure),
             Failure::Invalid(_) => Frame::error("ERR", failure),
         }
@@ -131,7 +132,7 @@ impl Frame {
             _ => return None,
         };
         match word {
-            TRY_AGAIN | "UNKNOWN" | "PARTIAL" | "NOLOG" | "DISPUTED" => Some(Cause::Other),
+            TRY_AGAIN | "UNKNOWN" | "PARTIAL" | "NOLOG" | "DISPUTED" | "FENCED" => Some(Cause::Other),
             "DISKFULL" => Some(Cause::DiskFull),
             "TAGFULL" => Some(Cause::TagFull),
             _ => None,
@@ -258,6 +259,7 @@ fn error_kind(fault: Fault) -> &'static str {
         Fault::IdReused => "IDREUSED",
         Fault::LeftOut(Lack::Disk) => "DISKFULL",
         Fault::LeftOut(Lack::Tag) => "TAGFULL",
+        Fault::LeftOut(Lack::Fence) => "FENCED",
         Fault::LeftOut(Lack::Size) => "ERR",
         Fault::NoSnapshot => "NOSNAPSHOT",
         Fault::WriteOnce => "NOPERM",

@@ -14,9 +14,9 @@ use crate::lanes::is_before;
 
 const UNKNOWN: &str = "UNKNOWN";
 #[rustfmt::skip]
-const ERRORS: [&str; 12] = [
+const ERRORS: [&str; 13] = [
     "BELOWFLOOR", "CONDITION", "IDREUSED", "NOPERM", "EXECABORT", "ERR", TRY_AGAIN, "DISKFULL", "TAGFULL", "DISPUTED",
-    "NOLOG", "PARTIAL",
+    "NOLOG", "PARTIAL", "FENCED",
 ];
 
 /// How a reply that is no error shows that its write has changed nothing.

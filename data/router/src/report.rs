@@ -80,8 +80,12 @@ impl Router {
     ) -> Option<Why> {
         let leader = self.leaders.guess(range);
         match failure {
-            // Nodes report disputes and restores themselves.
-            Failure::Invalid(_) | Failure::Disputed(_) | Failure::Restoring | Failure::Contended => {
+            // Nodes report disputes and restores themselves, and the charter shows a fence.
+            Failure::Invalid(_)
+            | Failure::Disputed(_)
+            | Failure::Restoring
+            | Failure::Fenced
+            | Failure::Contended => {
                 return None;
             }
             Failure::Overloaded => return Some((Cause::Overloaded, leader)),

@@ -117,6 +117,7 @@ impl Router {
             Outcome::Locked => self.handle_locked(now, from, number),
             Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
+            Outcome::Fenced => self.fail(now, from, number, range, Failure::Fenced),
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
             Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
             Outcome::Invalid(reason) => self.handle_invalid(now, from, number, reason),

@@ -30,8 +30,8 @@ impl Router {
     }
 
     /// Raises a feeder's alert.
-    pub fn report_gap(&mut self, now: Now, detail: String) {
-        let report = Report::observed(Kind::FeedGap, self.chain.identity().id, None, detail);
+    pub fn report_feed(&mut self, now: Now, kind: Kind, detail: String) {
+        let report = Report::observed(kind, self.chain.identity().id, None, detail);
         self.chain.report(now, report, false);
     }
 

@@ -12,6 +12,15 @@
 
 **Cost.** A standby's ids take a few bytes more, and each is written once more after the promotion.
 
-**Still open.** If the first cluster is down for longer than `keep_once` and then returns, one new beat takes the lag to zero. The standby then ends the ids from before that, which the first cluster keeps a while longer. The independent test of this fix showed a double payment so, in 2 runs of 2. A fix needs a clock in the stage that counts only the time for which the feed ran, and none was tried. `known_issue_a_standbys_id_outlasts_an_outage_of_the_first_cluster_that_returns_briefly` is expected to fail.
+**A second case.** If the first cluster was down for longer than `keep_once` and then returned, one new beat took the lag to zero. The standby then ended the ids from before that, which the first cluster keeps a while longer. The independent test of the first fix showed a double payment so, in 2 runs of 2.
 
-**Tests.** `a_standbys_id_outlasts_the_wait_for_its_promotion_by_a_whole_period`, `a_standbys_id_expires_while_the_feed_goes_on`, and the script `late-promotion-forgets-ids`.
+**Its fix.** A standby's range ticks its clock only if it has got further in the feed since its last tick. A tick is at most a 64th of `keep_once`, so an outage of any length counts as one or two of those. The clock is the range's own, so this outlasts elections, and no message or stored byte changes.
+
+| Not chosen | Why |
+|---|---|
+| A leader remembers when the feed stood still | A new leader would have to hold expiry for a whole period, and daily elections would stop it for good |
+| The stage counts the time for which the feed ran | A new stored kind, and old outages would have to be forgotten again |
+
+It costs nothing but space: where the feed advances less often than the clock would tick, ids last longer.
+
+**Tests.** `a_standbys_id_outlasts_the_wait_for_its_promotion_by_a_whole_period`, `a_standbys_id_outlasts_outages_of_a_first_cluster_that_returns_briefly`, `a_standbys_id_expires_while_the_feed_goes_on`, and the script `late-promotion-forgets-ids`.

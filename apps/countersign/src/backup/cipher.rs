@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use age::secrecy::ExposeSecret;
 use age::{Identity, Recipient, pq, x25519};
 use anyhow::{Context, Result};
 use countersign_credentials::{check_private, read_text};
@@ -60,18 +61,55 @@ impl Recipients {
 
 #[derive(Debug, clap::Args)]
 pub struct IdentityFiles {
-    /// A file from `age-keygen`, which opens what is encrypted. May be repeated
+    /// A file from `key identity` or `age-keygen`, which opens what is encrypted. May be repeated. The one that `dev` has made for this user is tried too
     #[arg(long = "identity", value_name = "FILE")]
     identities: Vec<PathBuf>,
 }
 
 #[derive(Default)]
-pub struct Identities(BTreeMap<String, Box<dyn Identity + Send + Sync>>);
+pub struct Identities {
+    keys: BTreeMap<String, Box<dyn Identity + Send + Sync>>,
+    /// An option has named them, so they are meant to open whatever is encrypted.
+    pub are_given: bool,
+}
+
+/// Where this user keeps the key to which `dev`'s clusters encrypt, so that it outlasts their folders.
+pub fn dev_identity_path() -> Option<PathBuf> {
+    let named = std::env::var_os("XDG_CONFIG_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    Some(named.or_else(|| Some(std::env::home_dir()?.join(".config")))?.join("countersign/dev-identity"))
+}
 
 impl IdentityFiles {
     pub fn load(&self) -> Result<Identities> {
+        let mut keys = Identities::read(&self.identities)?.keys;
+        // Most commands have no need of this one.
+        keys.extend(dev_identity_path().and_then(|it| Identities::read(&[it]).ok()).unwrap_or_default().keys);
+        Ok(Identities { keys, are_given: !self.identities.is_empty() })
+    }
+}
+
+impl Identities {
+    /// Makes the file if it is missing. Of two that do so at once, both get the first one's key.
+    pub fn provide(path: &Path) -> Result<Self> {
+        let make = || {
+            let path = std::path::absolute(path)?;
+            let folder = path.parent().unwrap_or(&path);
+            crate::folder::create_private(folder)?;
+            let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+            #[expect(deprecated, reason = "these are the keys that `age-keygen` makes by default")]
+            let key = x25519::Identity::generate();
+            writeln!(draft, "{}", key.to_string().expose_secret())?;
+            draft.as_file().sync_all()?;
+            _ = draft.persist_noclobber(&path);
+            anyhow::Ok(std::fs::File::open(folder)?.sync_all()?)
+        };
+        (!path.exists()).then(make).transpose().with_context(|| format!("cannot make {}", path.display()))?;
+        Self::read(&[path])
+    }
+
+    fn read(paths: &[impl AsRef<Path>]) -> Result<Self> {
         let mut identities = BTreeMap::new();
-        for path in &self.identities {
+        for path in paths.iter().map(AsRef::as_ref) {
             let text = read_text(path)?;
             let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
             let keys = lines.map(identity).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty());
@@ -79,17 +117,15 @@ impl IdentityFiles {
             identities.extend(keys.with_context(wrong)?);
             check_private(path)?;
         }
-        Ok(Identities(identities))
+        Ok(Self { keys: identities, are_given: false })
     }
-}
 
-impl Identities {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn public_keys(&self) -> Vec<String> {
+        self.keys.keys().cloned().collect()
     }
 
     pub fn opens(&self, recipients: &[String]) -> bool {
-        recipients.is_empty() || recipients.iter().any(|key| self.0.contains_key(key))
+        recipients.is_empty() || recipients.iter().any(|key| self.keys.contains_key(key))
     }
 
     /// `recipients` are those that it was encrypted to.
@@ -98,7 +134,7 @@ impl Identities {
             return Ok(stored);
         }
         let (keys, mut plain) =
-            (self.0.values().map(|key| &**key as &dyn Identity), Vec::with_capacity(stored.len()));
+            (self.keys.values().map(|key| &**key as &dyn Identity), Vec::with_capacity(stored.len()));
         age::Decryptor::new_buffered(&stored[..])?.decrypt(keys)?.read_to_end(&mut plain)?;
         Ok(plain)
     }

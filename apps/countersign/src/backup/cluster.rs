@@ -83,6 +83,10 @@ impl DataAccess {
         Ok(Cluster { id, key, client, turns: Turns::default(), ranges, _state: state })
     }
 
+    pub fn charter_path(&self) -> Result<PathBuf> {
+        self.access.charter_path()
+    }
+
     /// A slip with this reason, if the cluster runs transactions across tags.
     pub fn tearing(&self, reason: &str) -> Result<Option<Slip>> {
         let mut panel = self.access.connect()?;

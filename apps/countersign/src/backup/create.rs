@@ -18,9 +18,10 @@ use super::cluster::{Cluster, DataAccess, SnapshotGone};
 use super::fingerprints::{Change, Fingerprint, FingerprintKey, Fingerprints};
 use super::frames::Writer;
 use super::limits::*;
-use super::manifest::{Loaded, Manifest, Object, Part, Terms};
+use super::manifest::{Loaded, Manifest, Object, Part, TRANSACTED, Terms, UNTIED};
 use super::plan::{Deleted, Plan};
 use super::progress::Progress;
+use super::secrecy::Secrecy;
 use super::share::Sharing;
 use super::vault::{Vault, persist};
 use super::{Common, agreement, origin};
@@ -37,9 +38,8 @@ pub struct Args {
     /// Store only what has changed since this backup, which must lie beside the new one
     #[arg(long, value_name = "PLACE")]
     base: Option<String>,
-    /// Encrypt to this age public key. If it is repeated, any one of the keys opens the backup
-    #[arg(long, value_name = "KEY")]
-    encrypt_to: Vec<String>,
+    #[command(flatten)]
+    secrecy: Secrecy,
     #[command(flatten)]
     sharing: Sharing,
     #[command(flatten)]
@@ -48,12 +48,18 @@ pub struct Args {
     access: DataAccess,
 }
 
-pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -> Result<()> {
-    let recipients = Recipients::parse(&encrypt_to)?;
+pub async fn run(Args { to, base, secrecy, sharing, common, access }: Args) -> Result<()> {
+    let given = secrecy.given()?.map(|it| it.names());
     let vault = if sharing.resume { Vault::open(&to, &common.s3)? } else { Vault::create(&to, &common.s3)? };
     let base = base.map(|place| vault.name_of_neighbour(&place)).transpose()?;
     let cluster = access.connect(&[Role::Reader, Role::Router]).await?;
     let plan = if sharing.begins() {
+        let earlier = match &base {
+            Some(name) => Some(Loaded::require(&vault.beside(name)?).await?.manifest),
+            None => None,
+        };
+        let recipients =
+            secrecy.choose(&access.charter_path()?, earlier.as_ref().map(Manifest::recipients))?;
         begin(&vault, base, &recipients, &cluster).await?
     } else {
         let look = async || match Loaded::read(&vault).await? {
@@ -64,7 +70,7 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
         match found
             .with_context(|| format!("no backup was begun in {vault}; empty it, and leave out --resume"))?
         {
-            Ok(plan) => check_agreement(Some(&plan.terms), base, &recipients).map(|()| plan)?,
+            Ok(plan) => check_agreement(Some(&plan.terms), base, given).map(|()| plan)?,
             Err(finished) => {
                 // Only a share with no ranges can come too late for its own backup.
                 ensure!(
@@ -72,7 +78,7 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
                     "{vault} already holds a finished backup; give each backup a new place"
                 );
                 origin::check_signature(&vault, &finished, cluster.key.public()).await?;
-                check_agreement(finished.manifest.terms.as_ref(), base, &recipients)?;
+                check_agreement(finished.manifest.terms.as_ref(), base, given)?;
                 finished.show("already backed up", common.json);
                 return Ok(());
             }
@@ -146,14 +152,14 @@ async fn begin(
 }
 
 /// Those who join or resume a backup may repeat its options, but not change them.
-fn check_agreement(terms: Option<&Terms>, base: Option<String>, recipients: &Recipients) -> Result<()> {
-    let (planned, given) = (terms.and_then(|it| it.base.as_ref()).map(|(name, _)| name), recipients.names());
+fn check_agreement(terms: Option<&Terms>, base: Option<String>, given: Option<Vec<String>>) -> Result<()> {
+    let planned = terms.and_then(|it| it.base.as_ref()).map(|(name, _)| name);
     ensure!(
         base.is_none() || base.as_ref() == planned,
         "the backup was begun with another --base, or with none"
     );
     ensure!(
-        given.is_empty() || terms.is_some_and(|it| it.recipients == given),
+        given.is_none_or(|given| given == terms.map_or(&[][..], |it| &it.recipients)),
         "the backup was begun with another --encrypt-to, or with none"
     );
     Ok(())
@@ -326,7 +332,7 @@ impl Job {
         };
         // Two attempts to copy one span must not mix their objects.
         let attempt = hex::encode(countersign_credentials::random::<8>());
-        let ending = if self.has_transacted { super::manifest::TRANSACTED } else { "" };
+        let ending = if self.has_transacted { TRANSACTED } else { UNTIED };
         let writer =
             |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{attempt}{ending}"));
         let (mut items, mut fingerprints) = (writer(PARTS), writer(FINGERPRINTS));

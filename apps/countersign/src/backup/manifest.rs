@@ -18,8 +18,9 @@ use crate::output::{date, note, plain, say, say_json};
 const NAME: &str = "manifest";
 /// The number is the format of the manifest and of the parts.
 const HEADING: &[u8] = b"countersign backup 2\n";
-/// Ends the name of a part whose cluster had run transactions across tags. The digest covers it, and earlier releases ignore it.
+/// One of these ends the name of a part, to say whether its cluster had run transactions across tags. The digest covers it.
 pub const TRANSACTED: &str = "-transacted";
+pub const UNTIED: &str = "-untied";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -78,8 +79,9 @@ pub fn text(digest: Hash) -> String {
 }
 
 impl Part {
+    /// Or may have, since the backups of earlier releases do not deny it.
     pub fn has_transacted(&self) -> bool {
-        self.items.name.ends_with(TRANSACTED)
+        !self.items.name.ends_with(UNTIED)
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
@@ -238,4 +240,13 @@ impl Loaded {
         recipients.iter().for_each(|key| say(format_args!("for     {}", plain(key))));
         say(format_args!("digest  {}", self.digest_text()));
     }
+}
+
+#[test]
+fn a_part_may_hold_transactions_across_tags_unless_its_name_denies_that() {
+    let part = |ending| {
+        let items = Object { name: format!("parts/00000000-0123{ending}"), bytes: 0, hash: Hash::default() };
+        Part { span: Span::default(), items, fingerprints: None }
+    };
+    assert_eq!(["", TRANSACTED, UNTIED].map(|it| part(it).has_transacted()), [true, true, false]);
 }

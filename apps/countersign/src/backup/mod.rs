@@ -6,7 +6,7 @@
 //! |---|---|
 //! | The commands | `create`, `verify`, `restore`, `give_up`, `standby` |
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `trail`, `share`, `threads`, `selection`, `progress`, `overview` |
-//! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
+//! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher`, `secrecy` |
 //! | From a backup to a later moment | `sequel`, `fold`, `replay` |
 //! | The two ends | `cluster`, `turns`, `vault` |
 //!
@@ -38,6 +38,7 @@ mod plan;
 mod progress;
 mod replay;
 pub mod restore;
+pub(crate) mod secrecy;
 mod selection;
 pub(crate) mod sequel;
 pub(crate) mod share;

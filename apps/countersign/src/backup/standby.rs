@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use countersign_feeder::Fence;
 use countersign_types::restore::{Closed, Followed, Stage};
 use countersign_types::{Hash, PublicKey, Role, Span};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -24,7 +25,7 @@ use super::limits::*;
 use super::replay::unfinished_slip;
 use super::sequel::{Reading, Stretch};
 use super::trail::Staged;
-use super::vault::Vault;
+use super::vault::{self, Vault};
 use crate::feed::archive::{Archive, End, Stored};
 use crate::feed::limits::LOOK_AT_END_EVERY;
 use crate::feed::moment::{Moment, describe, describe_end};
@@ -34,13 +35,15 @@ use crate::setup::slips::{Allowed, Slip};
 /// Every promotion's run is at least this, so a follower that is started again cannot get in its way.
 const PROMOTING: u64 = 1 << 63;
 
+const UNFENCED: &str = "unfenced";
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Keep a cluster from `restore --standby` up to date with the feed's archive. It runs until the cluster is promoted
     Follow(Args),
-    /// Replay the rest of the archive, and open the keys to clients. First make sure that the old cluster serves none
+    /// Replay the rest of the archive, and open the keys to clients. If the first cluster can be reached, fence it with `draft fence`, and give --after
     Promote {
-        /// For a planned switch: wait until the feeders show that the archive has every write that was acknowledged before this time
+        /// For a planned switch: wait until the feeders show that the first cluster is fenced, and that the archive has all its writes. Give the present time
         #[arg(long, value_name = "TIME")]
         after: Option<Moment>,
         /// For keys that a rebuild has closed again: the beat:NUMBER at which the others were promoted, or `end`
@@ -176,9 +179,15 @@ impl Command {
     }
 }
 
+fn check_fence(is_unfenced: bool, allowed: &Allowed) -> Result<()> {
+    let reason = "the first cluster runs and is not fenced, so it may acknowledge writes that this one will never get; \
+                  sign and submit `countersign draft fence` there, and then promote with --after";
+    allowed.check(is_unfenced.then(|| Slip::new(UNFENCED, reason)).as_slice()).context("nothing was promoted")
+}
+
 /// Of the standby, or of the archive's store.
 fn is_outage(error: &anyhow::Error) -> bool {
-    error.is::<Unavailable>() || matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }))
+    error.is::<Unavailable>() || vault::is_outage(error)
 }
 
 struct Standby<'a> {
@@ -270,6 +279,12 @@ impl Standby<'_> {
             Some(after) => Some(self.wait_for(after).await?),
             None => None,
         };
+        let is_unfenced = match &awaited {
+            Some(awaited) => awaited.fence == Fence::Off,
+            // Damage to the archive is reported when its turn comes.
+            None => !allowed.has(UNFENCED) && self.archive.is_taking_writes().await.unwrap_or(false),
+        };
+        check_fence(is_unfenced, allowed)?;
         let mut reached = self.take_over(PROMOTING).await?;
         let end = self.archive.number_at(End::Newest).await?;
         while Some(reached.number) < end {
@@ -300,6 +315,7 @@ impl Standby<'_> {
                 "{} was altered while it was read",
                 self.archive.vault
             );
+            check_fence(reached.fence == Fence::Off, allowed)?;
         }
         let settled = self.settle(&reached, allowed).await?;
         self.turn((self.closure.head(), settled), Stage::Finishing).await.map(|()| reached)
@@ -413,7 +429,8 @@ impl Standby<'_> {
         let early = Duration::from_millis(after_ms.saturating_sub(countersign_net::now().unix_ms));
         ensure!(early < PATIENCE, "nothing was promoted, since {} is still to come", exact_date(after_ms));
         tokio::time::sleep(early).await;
-        self.archive.await_present(after_ms).await.context("nothing was promoted")
+        let present = self.archive.await_present(after_ms).await.context("nothing was promoted")?;
+        self.archive.await_fence(present).await.context("nothing was promoted")
     }
 
     /// Gives every range this run, which is no lower than `least`. Returns a manifest all of whose records they all have.
@@ -576,4 +593,11 @@ fn a_follower_outlasts_an_outage_but_not_damage() {
     let errors =
         [Unavailable(countersign_types::Failure::Unknown).into(), store.into(), anyhow::anyhow!("damaged")];
     assert_eq!(errors.map(|it: anyhow::Error| is_outage(&it.context("cannot read"))), [true, true, false]);
+    let of_folder = |kind: std::io::ErrorKind| {
+        is_outage(
+            &object_store::Error::Generic { store: "folder", source: std::io::Error::from(kind).into() }
+                .into(),
+        )
+    };
+    assert!(of_folder(std::io::ErrorKind::TimedOut) && !of_folder(std::io::ErrorKind::PermissionDenied));
 }

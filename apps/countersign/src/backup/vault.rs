@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::future::ready;
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    StaticCredentialProvider,
+    RetryError, StaticCredentialProvider,
 };
 use reqwest::Url;
 
@@ -99,7 +100,8 @@ impl Vault {
         })
     }
 
-    /// Differs between a place and a copy of it, whatever name or host each is reached by. It needs a `lasting` folder within.
+    /// Differs between a folder and a copy of it, whatever name each is reached by. It needs a `lasting` folder within. A place
+    /// in S3 is known only by its bucket and prefix.
     pub fn whereabouts(&self, lasting: &str) -> Result<Hash> {
         if self.place.contains("://") {
             return Ok(Hash::of(
@@ -205,8 +207,8 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) 
         cause.downcast_ref::<HttpError>().is_some_and(|it| it.kind() != HttpErrorKind::Connect)
             || cause
                 .downcast_ref::<std::io::Error>()
-                .is_some_and(|it| it.kind() == std::io::ErrorKind::NotFound && it.get_ref().is_some())
-            || cause.to_string().contains("<Code>RequestTimeout</Code>")
+                .is_some_and(|it| it.kind() == ErrorKind::NotFound && it.get_ref().is_some())
+            || is_timed_out(cause)
     };
     let (mut first_failure, mut rest) = (None, REST);
     loop {
@@ -219,6 +221,25 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) 
         tokio::time::sleep(rest).await;
         rest = (2 * rest).min(RETRY_AT_LEAST_EVERY);
     }
+}
+
+fn is_timed_out(cause: &(dyn std::error::Error + 'static)) -> bool {
+    cause.to_string().contains("<Code>RequestTimeout</Code>")
+}
+
+/// Whether the store may come back by itself. The library calls almost every error generic, even those that last until
+/// operators act, such as an expired token or a folder that may not be read.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    let is_refusal = |cause: &(dyn std::error::Error + 'static)| {
+        let status = cause.downcast_ref::<RetryError>().and_then(RetryError::status);
+        status.is_some_and(|it| {
+            it.as_u16() < 500 && !matches!(it.as_u16(), 200..300 | 408 | 429) && !is_timed_out(cause)
+        }) || cause
+            .downcast_ref::<std::io::Error>()
+            .is_some_and(|it| matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotADirectory))
+    };
+    matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }))
+        && !error.chain().any(is_refusal)
 }
 
 /// An object that is being read. The library mends a broken body only in the first minutes of its request, and a

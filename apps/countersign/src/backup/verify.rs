@@ -32,7 +32,7 @@ pub struct Args {
 pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -> Result<()> {
     split_keys.as_deref().map(crate::export_file::check_free).transpose()?;
     let (identities, vault) = (identities.load()?, Vault::open(&place, &common.s3)?);
-    let (newest, has_identities) = (origin.load(&vault).await?, !identities.is_empty());
+    let (newest, has_identities) = (origin.load(&vault).await?, identities.are_given);
     let chain = Chain::load(vault, newest, identities).await?;
     let readable = chain.check_identities();
     if has_identities && readable.is_err() {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
 use countersign_rules::CharterError;
-use countersign_types::{Charter, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
+use countersign_types::{Charter, Feature, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
 
 use super::rotation::with_key;
 use crate::setup::inventory::Entries;
@@ -106,6 +106,12 @@ pub enum Amendment {
         #[arg(long, value_name = "TIME")]
         keep: Option<Time>,
     },
+    /// Have the nodes refuse every write, so that a standby can be promoted with all that they have acknowledged
+    Fence {
+        /// Take writes again. Never do that while a promoted standby serves the same clients
+        #[arg(long)]
+        lift: bool,
+    },
     /// Put this release's rules in force. It is refused until every process runs this release, apart from nodes and
     /// approvers that are down. There is no way back
     Upgrade {
@@ -189,6 +195,13 @@ impl Amendment {
             Self::Feeders { add, remove, keep } => {
                 change_holders(&mut next.feeders, was, add, remove)?;
                 next.keep_feed_ms = keep.map_or(was.keep_feed_ms, |time| time.0);
+            }
+            Self::Fence { lift } => {
+                ensure!(
+                    was.has(Feature::SeventhSettings),
+                    "these rules have no fence; first sign `draft upgrade`"
+                );
+                next.seventh.is_fenced = !lift;
             }
             Self::Upgrade { purger } => {
                 next.rules = RulesVersion::NEWEST;

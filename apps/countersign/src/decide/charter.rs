@@ -73,6 +73,9 @@ pub fn show(charter: &Charter) {
     charter.operators.iter().for_each(|key| say(format_args!("  {}", diff::operator(charter, key))));
     let purgers = Some(diff::purgers(charter)).filter(|names| !names.is_empty());
     say(format_args!("\nrouters that may purge with DELRANGE: {}", purgers.as_deref().unwrap_or("none")));
+    if charter.seventh.is_fenced {
+        say("\nthe cluster is fenced, and refuses every write");
+    }
     say("");
     say_table(["LIMIT", "VALUE"], limits::spell(&charter.limits).map(|(name, value)| [name.into(), value]));
     say("");

@@ -45,6 +45,9 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     lines.extend(changes("~ limit", limits::spell(&was.limits), limits::spell(limits)));
     lines.extend(changes("~", [("may purge:", purgers(was))], [("may purge:", purgers(next))]));
     lines.extend(changes("~", feed(was), feed(next)));
+    let writes =
+        |it: &Charter| [("writes:", if it.seventh.is_fenced { "fenced" } else { "taken" }.to_owned())];
+    lines.extend(changes("~", writes(was), writes(next)));
     for (node, start) in
         vouched_starts.iter().filter(|(node, start)| was.vouched_starts.get(node) != Some(start))
     {

@@ -9,6 +9,7 @@ use futures_util::{Stream, StreamExt, stream};
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 
+use super::ended::Ends;
 use super::limits::*;
 use super::manifest::{self, Manifest};
 use super::pieces::PieceCache;
@@ -24,6 +25,7 @@ const LEVELS: u32 = 3;
 pub struct Archive {
     pub vault: Vault,
     pub trusted: Trusted,
+    ends: Ends,
     pub identities: Identities,
     pub(super) pieces: Option<PieceCache>,
     manifests: Option<Cache<u64, Arc<Stored>>>,
@@ -65,7 +67,19 @@ impl Deref for Stored {
 
 impl Archive {
     pub fn new(vault: Vault, identities: Identities) -> Self {
-        Self { vault, trusted: Trusted::default(), identities, pieces: None, manifests: None }
+        Self {
+            vault,
+            trusted: Trusted::default(),
+            ends: Ends::default(),
+            identities,
+            pieces: None,
+            manifests: None,
+        }
+    }
+
+    /// The newest manifest, whoever has signed it. A feeder's charter may not have the newest feeder's key yet.
+    pub async fn unchecked_end(&self) -> Result<Option<Arc<Stored>>> {
+        Self::new(self.vault.clone(), Identities::default()).end(End::Newest).await
     }
 
     /// For many readers of the same beats.
@@ -96,6 +110,7 @@ impl Archive {
         let Some((opened, hash)) = self.read_with(&name, open).await? else { return Ok(None) };
         let stored = Stored::new(opened, hash);
         ensure!(stored.number == number, "{name} of {} is damaged: it belongs elsewhere", self.vault);
+        self.ends.admit(&stored)?;
         self.manifests.iter().for_each(|cache| cache.insert(number, stored.clone()));
         Ok(Some(stored))
     }
@@ -172,7 +187,8 @@ impl Archive {
             "{} is damaged: {name} does not follow the manifest before",
             self.vault
         );
-        Ok(())
+        // It may have been read ahead of that one.
+        self.ends.admit(next)
     }
 
     /// The first of the numbers whose manifest `is_reached`, or the one after them all. All later ones must be so too,

@@ -2,15 +2,18 @@
 //! stands for all that came earlier.
 
 use anyhow::Result;
+use countersign_feeder::Fence;
 use countersign_resp::feed::EntryId;
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::{Bytes, Hash, Millis, Signable};
+use countersign_types::{Bytes, Hash, Millis, PublicKey, Signable};
 use serde::{Deserialize, Serialize};
 
 use super::signed::{Opened, Signer, Trusted};
 
 /// The heading of an [`Extended`] manifest.
 const EXTENDED: &[u8] = b"countersign feed 2\n";
+/// The heading of a [`Chartered`] one.
+const CHARTERED: &[u8] = b"countersign feed 3\n";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -31,6 +34,12 @@ pub struct Manifest {
     /// That holds whatever any clock says. It is stored as [`Extended`], and is 0 in the manifests of earlier releases.
     #[serde(skip)]
     pub closed_after: u64,
+    /// This and the next are stored as [`Chartered`], unless both have their defaults, as they do under the sixth rules.
+    #[serde(skip)]
+    pub fence: Fence,
+    /// The feeders' keys that may sign no later manifest.
+    #[serde(skip)]
+    pub ended_keys: Vec<PublicKey>,
     /// Names the order from which feeders go on, while this is the newest manifest.
     pub order: Hash,
     /// The public keys to which the pieces are encrypted.
@@ -71,12 +80,34 @@ impl<M: Serialize> Signable for Extended<M> {
     const PURPOSE: &'static str = "feed-manifest-2";
 }
 
+/// The same, and then what it says of the charter: its `fence` and its `ended_keys`.
+#[derive(Serialize, Deserialize)]
+struct Chartered<M>(M, u64, Fence, Vec<PublicKey>);
+
+impl<M: Serialize> Signable for Chartered<M> {
+    const PURPOSE: &'static str = "feed-manifest-3";
+}
+
 impl Manifest {
     pub fn signed(&self, signer: &Signer) -> Vec<u8> {
-        signer.sign_under(EXTENDED, &Extended(self, self.closed_after))
+        match (self.fence, &self.ended_keys[..]) {
+            (Fence::Off, []) => signer.sign_under(EXTENDED, &Extended(self, self.closed_after)),
+            (fence, ended) => {
+                signer.sign_under(CHARTERED, &Chartered(self, self.closed_after, fence, ended.into()))
+            }
+        }
     }
 
     pub fn open(bytes: &[u8], trusted: &Trusted) -> Result<Opened<Self>> {
+        if bytes.starts_with(CHARTERED) {
+            let Opened { value: Chartered(manifest, closed_after, fence, ended_keys), cluster, signer } =
+                trusted.open_under(CHARTERED, bytes)?;
+            return Ok(Opened {
+                value: Self { closed_after, fence, ended_keys, ..manifest },
+                cluster,
+                signer,
+            });
+        }
         if !bytes.starts_with(EXTENDED) {
             return trusted.open(bytes);
         }

@@ -2,10 +2,10 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | What an archive is | `archive`, `manifest`, `pieces`, `signed` |
+//! | What an archive is | `archive`, `manifest`, `pieces`, `signed`, `ended` |
 //! | Writing it | `writer`, `term`, `work`, `place` |
 //! | `XREAD` and `XRANGE` | `server`, `streams` |
-//! | The commands | `verify`, `prune`, `moment`, `dates` |
+//! | The commands | `verify`, `prune`, `moment`, `dates`, `switch` |
 //!
 //! | Object in an archive's place | Holds |
 //! |---|---|
@@ -19,6 +19,7 @@ pub(crate) mod archive;
 #[cfg(test)]
 mod date_tests;
 mod dates;
+mod ended;
 pub(crate) mod limits;
 pub(crate) mod manifest;
 pub(crate) mod moment;
@@ -28,6 +29,7 @@ mod prune;
 pub(crate) mod server;
 pub(crate) mod signed;
 pub(crate) mod streams;
+mod switch;
 mod term;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -399,6 +399,7 @@ fn writer(archive: &Archive) -> (Writer, tokio::sync::mpsc::UnboundedReceiver<No
     let writer = Writer {
         streams: Streams::new(open(archive.vault.store.clone())).into(),
         feeders: tokio::sync::watch::channel(vec![signer.key.public()]).1,
+        ended_keys: tokio::sync::watch::channel(Vec::new()).1,
         signer,
         share: countersign_types::feed::Share { index: 1, count: 2 },
         recipients: Vec::new(),
@@ -467,6 +468,29 @@ fn an_archive_that_is_renamed_is_the_same_and_a_copy_is_not() {
         assert!(open(&mirror).is_copy().await? && !open(&moved).is_copy().await?);
         open(&mirror).note_place().await?;
         assert!(!open(&mirror).is_copy().await?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_key_signs_no_manifest_after_the_first_that_ends_it_and_its_earlier_ones_stay() {
+    run(async |archive| {
+        let (mut term, [old, new]) = (Term::claim(&archive).await?, [signer(), signer()]);
+        term.add(manifest(&archive, &term, 1, 1, &[]).await?.signed(&old)).await?;
+        let ending =
+            Manifest { ended_keys: vec![old.key.public()], ..manifest(&archive, &term, 2, 1, &[]).await? };
+        term.add(ending.signed(&new)).await?;
+        let forged = manifest(&archive, &term, 3, 1, &sets(0..1, 0)).await?.signed(&old);
+        assert!(term.add(forged.clone()).await.unwrap_err().to_string().contains("forged"));
+        archive.vault.write(&archive::name(MANIFESTS, 2), forged).await?;
+
+        let follower = open(archive.vault.store.clone());
+        let second = follower.next(&*follower.require(0).await?).await?.unwrap();
+        assert!(follower.next(&second).await.unwrap_err().to_string().contains("forged"));
+        let verifier = open(archive.vault.store.clone());
+        let (_, last) = verifier.ends().await?;
+        let walked: Vec<_> = futures_util::StreamExt::collect(verifier.walk(0, &last)).await;
+        assert_eq!(Vec::from_iter(walked.iter().map(Result::is_ok)), [true, true, false]);
         Ok(())
     });
 }

@@ -92,7 +92,7 @@ pub async fn run(Args { place, signed_by, since, identities, json, s3 }: Args) -
 
 async fn check_pieces(archive: &Archive, manifest: &Stored) -> Result<()> {
     for piece in manifest.pieces() {
-        match archive.identities.is_empty() && !manifest.recipients.is_empty() {
+        match !archive.identities.are_given && !archive.identities.opens(&manifest.recipients) {
             true => drop(archive.stored_piece(manifest, piece).await?),
             false => drop(archive.piece(manifest, piece).await?),
         }

@@ -53,6 +53,8 @@ pub struct Writer {
     pub signer: Signer,
     /// The keys that the charter's feeders have now. No other may give an order, or fill one.
     pub feeders: watch::Receiver<Vec<PublicKey>>,
+    /// Those that they have lost.
+    pub ended_keys: watch::Receiver<Vec<PublicKey>>,
     pub share: feed::Share,
     pub recipients: Vec<String>,
     /// A file with the number and the hash of the last manifest that this feeder has added.
@@ -81,9 +83,8 @@ impl Writer {
 
     /// Refuses an archive that this feeder must not add to.
     pub async fn check(&self) -> Result<()> {
-        // Its charter may not have the newest feeder's key yet.
-        let archive = Archive::new(self.archive().vault.clone(), Default::default());
-        let newest = archive.end(End::Newest).await?;
+        let archive = self.archive();
+        let newest = archive.unchecked_end().await?;
         if let Some(cluster) = newest.as_ref().map(|it| it.cluster).filter(|it| *it != self.signer.cluster) {
             bail!("{} is of the cluster {cluster}; give each cluster an archive of its own", archive.vault);
         }
@@ -101,6 +102,10 @@ impl Writer {
              empty --data-dir",
             archive.vault
         );
+        // That one names the keys which had ended, and a forger may have added to the archive since.
+        if let Some((number, _)) = reached {
+            _ = archive.manifest(number).await;
+        }
         ensure!(
             self.share.index > 0
                 || !self.recipients.is_empty()
@@ -200,7 +205,11 @@ impl Writer {
             let (cut, number) = (events.next_cut().await?, term.next_number());
             let from = last.replace(cut.clone()).unwrap_or_else(|| cut.clone());
             let busy_from = (!cut.is_idle_since(&from)).then_some(&from);
-            let posted = (busy_from.is_some() || pace.is_due()).then(|| self.post(number, busy_from, &cut));
+            let ended_keys = self.ended_keys.borrow().clone();
+            let is_news =
+                term.newest.as_ref().is_some_and(|it| (it.fence, &it.ended_keys) != (cut.fence, &ended_keys));
+            let posted =
+                (busy_from.is_some() || is_news || pace.is_due()).then(|| self.post(number, busy_from, &cut));
             let (packer, waits_since) =
                 (Packer::new(&archive.vault, number, &self.recipients)?, events.waits_since.clone());
             let own = first_of(events.next_share(packer), self.show_busy(number, &waits_since)).await?;
@@ -219,6 +228,8 @@ impl Writer {
                 closed_ms: cut.closed_ms,
                 fixed_ms: cut.fixed_ms,
                 closed_after: cut.closed_after,
+                fence: cut.fence,
+                ended_keys,
                 order: posted.hash,
                 recipients: self.recipients.clone(),
                 shares: first_of(self.all_shares(own, posted, term), self.show_busy(number, &waits_since))

@@ -407,6 +407,12 @@ fn text(kind: Kind, has_culprit: bool) -> Text {
             data: (Safe, "The cluster has the writes. Only the feed may lack them."),
             next: "Start the feeders. If they report a gap, take a new backup, and have consumers begin again from it.",
         },
+        Kind::PlainArchive => Text {
+            summary: "{who} writes the change feed's archive as plain text.",
+            effect: "Whoever can read its folder or bucket sees every key and value that is written.",
+            data: (Safe, "Nothing is lost, but the archive is not secret."),
+            next: "Give its readers an `--identity`, and restart the feeder with `--encrypt-to`. Or give it `--plain`, if that is meant.",
+        },
         Kind::RecordsDelayed => Text {
             summary: "{who} had more to record than the command log would take from it.",
             effect: "Its latest purges, reads or changes of users had to wait in its data folder, unseen by the audit.",

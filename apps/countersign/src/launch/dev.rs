@@ -37,6 +37,9 @@ pub struct Args {
     /// Feeders, which keep the change feed in DIR/feed. The first answers XREAD on the port after the approvers'
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=64))]
     feeders: u8,
+    /// Leave backups and the feed's archive unencrypted
+    #[arg(long)]
+    plain: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -74,6 +77,7 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
          a new cluster",
         folder.root().display()
     );
+    super::identity::provide(folder, args.plain)?;
     let members = local_members(folder, charters.lineage.newest(), args.port)?;
     let count = |role| members.iter().filter(|(member, _)| member.role == role).count();
     let (routers, memory) =

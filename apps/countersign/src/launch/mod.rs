@@ -8,6 +8,7 @@ mod blueprint;
 mod demo;
 pub mod dev;
 pub mod host;
+mod identity;
 mod probe;
 mod supervisor;
 pub mod testbed;

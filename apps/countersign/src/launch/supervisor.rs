@@ -105,6 +105,7 @@ impl Supervisor {
         } else if role == Role::Reader {
             self.manifest.feed = self.manifest.feed.or(listen);
             paths.push(("--to", self.state.feed()));
+            paths.extend(Some(("--identity", self.folder.identity())).filter(|(_, path)| path.exists()));
             paths.extend(listen.map(|_| ("--users", self.folder.users())));
         }
 

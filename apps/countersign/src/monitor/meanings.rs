@@ -132,6 +132,14 @@ pub const STANDBY_BEHIND: Meaning = Meaning {
     next: "See that `countersign standby follow` runs, and the other cluster's feeders.",
 };
 
+pub const FENCED: Meaning = Meaning {
+    severity: Warning,
+    code: "fenced",
+    effect: "Every write gets FENCED. Reads are served, and lack whatever a promoted standby has taken since.",
+    data: (Safe, "Nothing changes it."),
+    next: "Promote the standby and move the clients to it, or else sign `countersign draft fence --lift`.",
+};
+
 pub const SNAPSHOTS_LEFT: Meaning = Meaning {
     severity: Warning,
     code: "snapshots-left",

@@ -53,6 +53,7 @@ pub struct Reading {
     pub drained: BTreeSet<String>,
     /// The approvers, racks and sites whose loss would stop failover.
     pub weak_points: Vec<String>,
+    pub is_fenced: bool,
 }
 
 /// What to say in place of a reading that could not be taken.
@@ -90,10 +91,10 @@ impl Reading {
             .filter(|member| member.standing == Standing::Draining)
             .map(|member| member.name.clone())
             .collect();
-        let dead_after_ms = charter.limits.dead_after_ms;
         let is_down = |name: &str| overview.others.iter().any(|it| it.name == name && !it.live);
         let weak_points = super::failover::weak_points(charter, is_down);
-        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms, holds, drained, weak_points })
+        let (dead_after_ms, is_fenced) = (charter.limits.dead_after_ms, charter.seventh.is_fenced);
+        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms, holds, drained, weak_points, is_fenced })
     }
 
     /// Why repair cannot go on, apart from the holds that operators chose.
@@ -110,6 +111,7 @@ impl Reading {
     /// Alerts carry their own evidence, so they count even if the reading is not conclusive.
     pub fn problems(&self, recent: Recent) -> Vec<Problem> {
         let mut problems = Vec::from_iter(self.doubt());
+        problems.extend(self.is_fenced.then(|| FENCED.found("Operators have fenced this cluster.")));
         if self.is_conclusive() {
             problems.extend(outages(&self.overview));
             let has_left = |node: &&NodeStatus| self.drained.contains(&node.name) && !is_heard(node);
@@ -420,6 +422,7 @@ mod tests {
             holds: BTreeMap::new(),
             drained: drained.iter().map(|&name| name.into()).collect(),
             weak_points: Vec::new(),
+            is_fenced: false,
         };
         let problems = reading.problems(Recent { alerts_within: Duration::ZERO });
         problems.into_iter().filter(|it| it.confirmed).map(|it| (it.code, it.severity)).collect()

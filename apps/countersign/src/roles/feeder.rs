@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_feeder::{Event, Feeder};
@@ -14,8 +14,9 @@ use countersign_net::{descriptors, now};
 use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_router::records::Records;
+use countersign_types::report::Kind;
 use countersign_types::wire::routers::Serving;
-use countersign_types::{Machine, PublicKey, Role, feed};
+use countersign_types::{Feature, Machine, PublicKey, Role, feed};
 use rustix::fs::Mode;
 use signal_hook::consts::SIGHUP;
 use tokio::sync::watch;
@@ -25,11 +26,12 @@ use super::readiness::{Readiness, STOPPING};
 use super::router::TlsArgs;
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network, open_files};
-use crate::backup::cipher::{IdentityFiles, Recipients};
+use crate::backup::cipher::IdentityFiles;
+use crate::backup::secrecy::Secrecy;
 use crate::backup::share::Share;
 use crate::backup::vault::{S3, Vault};
 use crate::feed::archive::Archive;
-use crate::feed::limits::BEAT_MS;
+use crate::feed::limits::{BEAT_MS, REPORT_PLAIN_EVERY};
 use crate::feed::server::Server;
 use crate::feed::signed::Signer;
 use crate::feed::streams::Streams;
@@ -48,9 +50,9 @@ pub struct Args {
     /// Gather only this share of the records, such as 2/3. The feed needs a feeder for every share
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     share: Share,
-    /// Encrypt to this age public key. If it is repeated, any one of the keys opens the archive. Only the first share's count
-    #[arg(long, value_name = "KEY")]
-    encrypt_to: Vec<String>,
+    // Only the first share's counts.
+    #[command(flatten)]
+    secrecy: Secrecy,
     /// Answer XREAD and XRANGE here, for all shares. Anything but a loopback address needs TLS
     #[arg(long, value_name = "IP:PORT", requires = "users")]
     listen: Option<SocketAddr>,
@@ -68,11 +70,7 @@ pub struct Args {
 pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
     let mut readiness = Readiness::start(&args.process.probes)?;
-    let (recipients, identities) = (Recipients::parse(&args.encrypt_to)?.names(), args.identities.load()?);
-    ensure!(
-        args.listen.is_none() || identities.opens(&recipients),
-        "to serve an encrypted archive, give the --identity FILE of one of its --encrypt-to keys"
-    );
+    let (given, identities) = (args.secrecy.given()?, args.identities.load()?);
     let (start, disk) = args.process.start(Role::Reader)?;
     let mut own_charter = super::OwnCharter::keep(&args.process.folder, &start)?;
     let (me, mut charter, mut network) =
@@ -84,18 +82,35 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     feeder.rest();
     feeder.given_up = args.give_up_through;
 
-    let streams = Arc::new(Streams::new(Archive::new(
-        crate::http::run(async { Vault::create(&args.to, &args.s3) })?,
-        identities,
-    )));
+    let archive = Archive::new(crate::http::run(async { Vault::create(&args.to, &args.s3) })?, identities);
+    let charter_path = &args.process.folder.charter;
+    let recipients = match share.index {
+        0 => {
+            let newest = crate::http::run(archive.unchecked_end())?;
+            args.secrecy.choose(charter_path, newest.as_ref().map(|it| &it.recipients[..]))?.names()
+        }
+        _ => given.map(|it| it.names()).unwrap_or_default(),
+    };
+    ensure!(
+        args.listen.is_none() || archive.identities.opens(&recipients),
+        "to serve an encrypted archive, give the --identity FILE of one of its --encrypt-to keys"
+    );
+    let is_left_plain =
+        share.index == 0 && recipients.is_empty() && !args.secrecy.wants_plain(charter_path)?;
+    let mut report_plain_at = is_left_plain.then(Instant::now);
+    if is_left_plain {
+        tracing::warn!("the archive is plain text; give --encrypt-to, or --plain if that is meant");
+    }
+    let streams = Arc::new(Streams::new(archive));
     share_with_group(&args.to);
-    let feeders = watch::Sender::default();
-    trust_feeders(&streams, &feeders, &feeder);
+    let (feeders, ended_keys) = Default::default();
+    trust_feeders(&streams, [&feeders, &ended_keys], &feeder);
     let ((tell, notes), waker) = (mpsc::channel(), network.waker());
     let writer = Writer {
         streams: streams.clone(),
         signer: Signer { cluster: me.cluster, key: me.key.clone() },
         feeders: feeders.subscribe(),
+        ended_keys: ended_keys.subscribe(),
         share,
         recipients,
         reached: args.process.folder.data_dir.join("archived"),
@@ -128,13 +143,13 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
                     feeder.archived(&cut);
                     verdict = Ok(());
                 }
-                Note::Gap(detail) => feeder.router.report_gap(now(), detail),
+                Note::Gap(detail) => feeder.router.report_feed(now(), Kind::FeedGap, detail),
                 Note::Verdict(latest) => verdict = latest,
             }
         }
         if !Arc::ptr_eq(&charter, feeder.charter()) {
             charter = feeder.charter().clone();
-            trust_feeders(&streams, &feeders, &feeder);
+            trust_feeders(&streams, [&feeders, &ended_keys], &feeder);
         }
         if let Some((server, serving, records)) = &mut server {
             if reload_wanted.take() {
@@ -145,6 +160,16 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         }
         if readiness.is_due() {
             own_charter.follow(feeder.router.chain());
+            if charter.has(Feature::PlainArchiveAlert)
+                && report_plain_at.is_some_and(|at| at <= Instant::now())
+            {
+                report_plain_at = Some(Instant::now() + REPORT_PLAIN_EVERY);
+                feeder.router.report_feed(
+                    now(),
+                    Kind::PlainArchive,
+                    "the feed's archive is plain text".into(),
+                );
+            }
             if let (None, Some(reason)) = (std::mem::replace(&mut stall, feeder.stall()), &stall) {
                 tracing::warn!(reason, "the feed waits for the nodes");
             }
@@ -185,13 +210,19 @@ fn pass_on(feeder: &mut Feeder, events: &mut Option<tokio::sync::mpsc::Sender<Ev
 }
 
 /// Old manifests stay, whatever becomes of their feeders' keys and of their places in the charter.
-fn trust_feeders(streams: &Streams, present: &watch::Sender<Vec<PublicKey>>, feeder: &Feeder) {
+fn trust_feeders(streams: &Streams, [present, ended]: [&watch::Sender<Vec<PublicKey>>; 2], feeder: &Feeder) {
     let (charter, lineage) = (feeder.charter(), feeder.router.chain().ledger().lineage());
     let ever =
         BTreeSet::from_iter((0..=charter.number).flat_map(|number| lineage.as_of(number).feeders.clone()));
     let members = ever.into_iter().filter_map(|id| charter.member(id));
     let keys = members.flat_map(|member| member.former_keys.iter().chain([&member.key]));
-    streams.archive.trusted.set(lineage.cluster(), keys.copied().collect());
+    let keys = Vec::from_iter(keys.copied());
+    // A reader that has left the feeders may join them again. And this one would call its own next manifest forged.
+    let own = feeder.router.chain().identity().key.public();
+    let has_ended = |key: &PublicKey| *key != own && charter.serving().all(|(_, member)| member.key != *key);
+    let lost = keys.iter().copied().filter(|key| charter.has(Feature::EndedFeederKeys) && has_ended(key));
+    ended.send_replace(lost.collect());
+    streams.archive.trusted.set(lineage.cluster(), keys);
     let serving = charter.serving().filter(|(id, _)| charter.feeders.contains(id));
     present.send_replace(serving.map(|(_, member)| member.key).collect());
 }

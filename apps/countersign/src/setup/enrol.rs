@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::inventory::{Entries, MemberEntry, OperatorEntry};
 use super::slips::check_address;
+use crate::backup::cipher::Identities;
 use crate::folder::create_private;
 use crate::output::{say, say_json};
 
@@ -30,6 +31,8 @@ enum KeyAction {
     New { file: PathBuf },
     /// Print the public key of a secret key
     Show { file: PathBuf },
+    /// Print the public key of a file that opens backups, for --encrypt-to. The file is made if it is missing
+    Identity { file: PathBuf },
 }
 
 pub fn run_key(KeyArgs { json, action }: KeyArgs) -> Result<()> {
@@ -38,9 +41,10 @@ pub fn run_key(KeyArgs { json, action }: KeyArgs) -> Result<()> {
             let key = make_key(&file)?;
             // It is to replace a member's key, and must ask for the disk key as that one did.
             lies_beside_disk_key(&file).then(|| require_disk_key(&file)).transpose()?;
-            key
+            key.to_string()
         }
-        KeyAction::Show { file } => load_key(&file)?.public(),
+        KeyAction::Show { file } => load_key(&file)?.public().to_string(),
+        KeyAction::Identity { file } => Identities::provide(&file)?.public_keys().join("\n"),
     };
     if json {
         say_json(&json!({ "key": key }));

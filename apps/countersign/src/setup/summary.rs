@@ -47,6 +47,9 @@ fn facts(charter: &Charter, now_ms: Millis) -> Vec<String> {
     for role in [Role::Coordinator, Role::Router, Role::Observer, Role::Reader] {
         facts.push(format!("the number of {}s is {}", word(&role), charter.with_role(role).count()));
     }
+    facts.extend(
+        charter.seventh.is_fenced.then(|| "the cluster is fenced, and refuses every write".to_owned()),
+    );
     facts.push(placement(charter));
     let sites = sites(charter);
     if sites.len() > 1 {

@@ -64,7 +64,7 @@ fn a_restore_loads_nothing_from_a_download_that_goes_wrong_after_its_check() {
         for pair in ["{a}key first", "{b}key second", "{d}key third"] {
             assert_eq!(call(&mut source.client(), &format!("SET {pair}")), Reply::ok());
         }
-        let made = bucket.sound_link().ask(&source, "backup create --to s3://bucket/a");
+        let made = bucket.sound_link().ask(&source, "backup create --to s3://bucket/a --plain");
         let readings = AtomicUsize::new(0);
         let link = bucket.link(move |bucket, request| {
             let mut response = bucket.answer(request);

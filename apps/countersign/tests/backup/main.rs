@@ -13,6 +13,7 @@ mod options;
 mod outage;
 mod remains;
 mod restores;
+mod secrecy;
 mod standby;
 mod transactions;
 

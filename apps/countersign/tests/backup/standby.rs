@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use countersign_testkit::{Cluster, Group, Reply, Spec, eventually, program};
 use countersign_types::Span;
@@ -20,6 +21,9 @@ use crate::options::{assert_fails, create, restore};
 use crate::remains::Stages;
 use crate::restores::call;
 use crate::{assert_refused, cluster, second_cluster, text};
+
+/// For a switch whose test has no client left on the first cluster.
+const UNFENCED: &str = "--allow=unfenced";
 
 /// Returns it with the options that name the archive.
 fn standby_of(source: &Cluster) -> (Cluster, [String; 2]) {
@@ -134,7 +138,7 @@ fn switch_after_writes_to_one_range(to: &str, from: &str) {
     assert_fails(standby.ask(&["standby", "promote", &feed, &stranger]), "not signed by that key");
     call(&mut source.client(), "SET last 1");
     standby
-        .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())])
+        .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now()), UNFENCED])
         .unwrap();
     assert_eq!(listing(&standby), listing(&source));
 }
@@ -175,7 +179,7 @@ fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
     assert_fails(restore(&source, &source.scratch().join("backup"), &options), "has a gap");
     assert_fails(standby.ask(&["standby", "follow", &feed, &signer]), "has a gap");
     assert_fails(
-        standby.ask(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())]),
+        standby.ask(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now()), UNFENCED]),
         "has a gap",
     );
     promote_with_loss(&standby, &feed, &signer);
@@ -232,8 +236,17 @@ fn neither_a_promotion_nor_a_restore_ends_within_a_restore_of_the_first_cluster(
     // Only the ranges can tell the promotion what this has read.
     drop(follow(&standby, &options));
     let [feed, signer] = &options;
-    let promote =
-        || standby.ask::<Value>(&["standby", "promote", feed, signer, "--after", &spell(SystemTime::now())]);
+    let promote = || {
+        standby.ask::<Value>(&[
+            "standby",
+            "promote",
+            feed,
+            signer,
+            "--after",
+            &spell(SystemTime::now()),
+            UNFENCED,
+        ])
+    };
     let restore =
         || restore(&source, &source.scratch().join("backup"), &[feed, signer, "--until=end", "--under=~"]);
     assert_fails(promote(), "--allow unfinished-restore");
@@ -253,7 +266,7 @@ fn a_transaction_that_only_deletes_counts_as_tearable_in_its_cluster_its_standby
     let (standby, [feed, signer]) = standby_of(&source);
     call(&mut source.client(), "ONCE 1 DEL {ann} {bob}");
     standby
-        .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now())])
+        .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now()), UNFENCED])
         .unwrap();
     let ([before, after], other) =
         (["backup", "later"].map(|it| source.scratch().join(it)), second_cluster(1));
@@ -306,7 +319,10 @@ fn known_issue_a_standby_can_be_promoted_without_a_beat_that_only_some_ranges_ha
     let (source_stages, unfinished) = (Stages::of(&source), Span::prefixed(b"old/"));
     source_stages.advance(&Restore::default(), &unfinished, &[None], Some(Stage::Writing));
     let after = spell(SystemTime::now());
-    assert_fails(standby.ask(&["standby", "promote", feed, signer, "--after", &after]), "unfinished-restore");
+    assert_fails(
+        standby.ask(&["standby", "promote", feed, signer, "--after", &after, UNFENCED]),
+        "unfinished-restore",
+    );
     source_stages.advance(&Restore::default(), &unfinished, &[Some(Stage::Writing)], None);
     // As if these keys had not been told how far they are.
     stages.advance(&restore, &quiet, &[Some(stage())], Some(first));
@@ -339,18 +355,48 @@ fn a_promotion_without_its_archive_gives_nothing_up() {
     assert_fails(standby.ask(&["standby", "promote", &elsewhere, &signer]), "is not this standby's archive");
     assert!(!is_promoted_as_advised(&standby, &elsewhere, &signer));
     let after = spell(SystemTime::now());
-    standby.ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &after]).unwrap();
+    standby.ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &after, UNFENCED]).unwrap();
     assert_eq!(listing(&standby), listing(&source));
 }
 
 #[test]
-#[should_panic = "both clusters take writes"]
-fn known_issue_the_first_cluster_takes_writes_after_a_promotion() {
-    let source = cluster(1, &["--feeders=1"]);
+fn a_cluster_that_takes_writes_must_be_fenced_before_a_promotion_which_then_lacks_none() {
+    let source = cluster(2, &["--feeders=1"]);
     let (standby, [feed, signer]) = standby_of(&source);
-    standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap();
-    let takes = [&source, &standby].map(|it| call(&mut it.client(), "SET {ann} 1") == Reply::ok());
-    assert_eq!(takes, [false, true], "both clusters take writes");
+    let promote =
+        |more: &[&str]| standby.ask::<Value>(&[&["standby", "promote", &feed, &signer], more].concat());
+    let (mut client, mut consumer) = (source.client(), Consumer::new(&source));
+    call(&mut client, "INCR {ann}");
+    // It is not scoped, so that it ends with the cluster if the test fails.
+    let payer = thread::spawn(move || {
+        let mut paid = 0;
+        loop {
+            match call(&mut client, &format!("ONCE {paid} ATOMIC ADD {{bob}} 1 ADD !bank -1")) {
+                Reply::Error(refusal) => return (paid, refusal),
+                _ => paid += 1,
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    consumer.catch_up();
+    assert_fails(promote(&["--after", &spell(SystemTime::now())]), "draft fence");
+    assert_fails(promote(&[]), "draft fence");
+
+    source.enact("fence");
+    promote(&["--after", &spell(SystemTime::now())]).unwrap();
+    let (paid, refusal) = payer.join().unwrap();
+    assert!(paid > 0 && refusal.starts_with("FENCED"), "{paid}: {refusal}");
+    assert_eq!(call(&mut standby.client(), "INCRBY {bob} 0"), Reply::Integer(paid));
+    assert_eq!(listing(&standby), listing(&source));
+    crate::restores::wait_for_health(&source, "fenced", true);
+    create(&source, &source.scratch().join("last"), &[]).unwrap();
+
+    source.enact("fence --lift");
+    eventually("it takes writes again", || match call(&mut source.client(), "SET {ann} 1") {
+        Reply::Error(refusal) => Err(refusal),
+        _ => Ok(()),
+    });
+    crate::restores::wait_for_health(&source, "fenced", false);
 }
 
 #[test]
@@ -369,4 +415,24 @@ fn a_follower_goes_on_after_a_promotion_that_died_undecided() {
     let _follower = follow(&standby, &options);
     standby.ask::<Value>(&["standby", "promote", &options[0], &options[1]]).unwrap();
     assert_eq!(listing(&standby), listing(&source));
+}
+
+#[test]
+fn a_follower_ends_when_its_token_expires() {
+    let source = cluster(1, &["--feeders=1"]);
+    let (standby, [_, signer]) = standby_of(&source);
+    Consumer::new(&source).catch_up();
+    source.terminate(&["feeder1"]);
+    let (bucket, misses) = (Bucket::default(), AtomicU32::new(0));
+    copy_archive(&source, "feed/beats", &bucket);
+    // Only a follower that is at work asks so often for a manifest that is not there.
+    let link = bucket.link(move |bucket, request| match bucket.answer(request) {
+        Response { status: 404, .. } if misses.fetch_add(1, Ordering::Relaxed) > 20 => {
+            Response::new(400, "<Error><Code>ExpiredToken</Code></Error>")
+        }
+        answer => answer,
+    });
+    let ended = link.run(&standby, &format!("standby follow --feed s3://bucket/feed {signer}"));
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("following from"), "{ended:?}");
+    assert_refused(ended, "ExpiredToken");
 }

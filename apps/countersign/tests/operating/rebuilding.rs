@@ -30,7 +30,7 @@ fn keys_that_lost_every_copy_can_be_restored() {
     assert_eq!(client.insist(&["GET", &key]), Reply::Nil);
     reader.run(&format!(
         "countersign restore --router-key hosts/router1/key --from backup --signed-by $(cat backup-signer.txt) \
-            --prefix {key}
+            --identity backup.identity --prefix {key}
         countersign backup create --key hosts/backup/key --to next-backup"
     ));
     assert_eq!(client.insist(&["GET", &key]), Reply::bulk(&key));

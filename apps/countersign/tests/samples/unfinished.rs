@@ -203,7 +203,7 @@ fn share_logs(scratch: &Path) {
 #[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
 fn a_new_sample() {
     let (archive, arguments) =
-        (write::new_archive(), ["--feeders=1", "--keep-once=15s"].map(String::from).into());
+        (write::new_archive(), ["--feeders=1", "--keep-once=15s", "--plain"].map(String::from).into());
     let mut cluster = Cluster::start_with(Spec { arguments, ..spec() }, Reservation::for_sample, |_| {});
     let (scratch, mut client) = (cluster.scratch().to_owned(), cluster.client());
     let probe = ["ONCE", "probe", "INCR", "{old}probe"];

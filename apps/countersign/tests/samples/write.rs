@@ -68,7 +68,9 @@ fn write_last_values(cluster: &Cluster) {
 #[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
 fn a_new_sample() {
     let archive = new_archive();
-    let mut cluster = Cluster::start_with(spec(), Reservation::for_sample, |_| {});
+    let mut spec = spec();
+    spec.arguments.push("--plain".into());
+    let mut cluster = Cluster::start_with(spec, Reservation::for_sample, |_| {});
     write_first_values(&cluster);
 
     // A node that takes in a copy makes a checkpoint, so these put the data above into tables.

@@ -37,6 +37,12 @@ pub enum Feature {
 
     /// Messages may hold what only the newest protocol has, so a peer of the one before is [cut off](crate::wire::Protocol::carries).
     NewestProtocol,
+
+    /// A feeder may report that its archive is plain text.
+    PlainArchiveAlert,
+
+    /// The manifests of the feed's archive name the feeders' keys that have ended.
+    EndedFeederKeys,
 }
 
 impl RulesVersion {

@@ -10,6 +10,9 @@ use super::Cells;
 pub struct Seventh {
     #[serde(default)]
     pub cells: Cells,
+    /// Nodes refuse every change to the data, so that a standby can take over with all that they have acknowledged.
+    #[serde(default)]
+    pub is_fenced: bool,
 }
 
 impl Seventh {

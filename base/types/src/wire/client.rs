@@ -265,6 +265,8 @@ pub enum Outcome {
     Locked,
     /// As `Done`, for a write, once the change feed has begun.
     DoneAt(Reply, Confirmations, Stamped),
+    /// The command could change data, and operators have fenced the cluster.
+    Fenced,
 }
 
 /// A write's stamp, and its leader's pulse if that is of a later beat.

@@ -159,7 +159,7 @@ impl Expiry {
             (copy.summary.closed.clone(), clock::now(copy, env), Lives::of(copy, env));
         // A standby's ids age only as far as it has the feed. No client can repeat a write between the first cluster's loss
         // and the promotion.
-        let followed_ms = closed.iter().filter_map(|it| Some(it.stage.followed()?.time_ms)).min();
+        let followed_ms = copy.followed_ms();
         let lag_ms = followed_ms.map_or(0, |ms| env.clock.unix_ms.saturating_sub(ms));
         Some(Task::new(Queue::Walk, move |rows| {
             // A backup reads the ids of its moment, and no old value is kept for one that expires.

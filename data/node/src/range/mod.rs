@@ -11,6 +11,7 @@ pub mod decoded;
 pub mod disputed;
 pub mod evaluate;
 pub mod expiry;
+pub mod fence;
 pub mod gate;
 pub mod inherit;
 pub mod opening;

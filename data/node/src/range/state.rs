@@ -133,6 +133,11 @@ impl State {
         self.summary.closed.iter().any(|it| it.stage.followed().is_some())
     }
 
+    /// The Unix time before which all of those have every write of the first cluster.
+    pub fn followed_ms(&self) -> Option<Millis> {
+        self.summary.closed.iter().filter_map(|it| Some(it.stage.followed()?.time_ms)).min()
+    }
+
     /// Whether the copy claims its span of the store.
     pub fn owns_keys(&self) -> bool {
         self.raft.data() != Data::Absent

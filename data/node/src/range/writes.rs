@@ -17,6 +17,7 @@ use super::ahead;
 use super::answers::Answers;
 use super::call::{Call, needs_room};
 use super::evaluate;
+use super::fence;
 use super::payload;
 use super::stamps::{self, Fed, Taped};
 use super::state::State;
@@ -161,6 +162,9 @@ impl Writes {
             return Ok(Attempt::Logged);
         }
         if let Some(refusal) = seals::refusal(copy, call, env) {
+            return Ok(Attempt::Answered(refusal));
+        }
+        if let Some(refusal) = fence::refusal(&call.command, env) {
             return Ok(Attempt::Answered(refusal));
         }
         let is_disk_full = are_disks_full(copy, env);

@@ -183,6 +183,8 @@ pub struct Ticker {
     ticked_at: Index,
     /// The last entry that may have opened a snapshot, or set how long one lasts.
     renewed_at: Index,
+    /// How far a standby's range had the feed at its latest tick, or when this leader first looked.
+    followed_ms: Option<Millis>,
 }
 
 impl Ticker {
@@ -207,6 +209,10 @@ impl Ticker {
         }
         if !elapsed.from.is_agreed() {
             copy.propose(&Action::Tick(entry(Elapsed { by_ms: 0, ..elapsed }, None, env)), out);
+            return;
+        }
+        // A standby's clock stands with the feed, so that its ids do not age through an outage of the first cluster.
+        if copy.followed_ms().is_some_and(|ms| *self.followed_ms.get_or_insert(ms) == ms) {
             return;
         }
         self.asked_at = Some(env.now());
@@ -241,6 +247,7 @@ impl Ticker {
             && let Some(both) = signers::countersign(copy.shape(), elapsed, (from.node, signature), env)
         {
             let tick = entry(elapsed, Some(both), env);
+            self.followed_ms = copy.followed_ms();
             let may_leap = elapsed.by_ms > SNAPSHOT_TICK_MS;
             self.ticked_at =
                 copy.propose(&if may_leap { Action::Leap(tick) } else { Action::Tick(tick) }, out).0;

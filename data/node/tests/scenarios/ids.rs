@@ -202,12 +202,16 @@ fn a_standbys_id_outlasts_the_wait_for_its_promotion_by_a_whole_period() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")]
-fn known_issue_a_standbys_id_outlasts_an_outage_of_the_first_cluster_that_returns_briefly() {
+fn a_standbys_id_outlasts_outages_of_a_first_cluster_that_returns_briefly() {
     let (mut cluster, _) = restoring_an_id();
     follow(&mut cluster, false);
-    cluster.run(2 * LIFE_MS);
-    follow(&mut cluster, false);
+    for outage in 0..4 {
+        cluster.run(2 * LIFE_MS);
+        if outage == 2 {
+            restart_leader(&mut cluster);
+        }
+        follow(&mut cluster, false);
+    }
     cluster.run(LIFE_MS / 2);
     follow(&mut cluster, true);
     assert_eq!(pay(&mut cluster, "{a}", "restored"), 1, "it was paid twice");

@@ -175,6 +175,7 @@ impl Lanes {
                 | Failure::TagFull
                 | Failure::Disputed(_)
                 | Failure::Restoring
+                | Failure::Fenced
                 | Failure::Invalid(_),
             ) if members.len() > 1 => Split::Divide(DIVIDED_INTO),
             Err(failure) => Split::Failed(failure),

@@ -57,6 +57,7 @@ fn passed_on(failure: &Failure) -> Option<Failure> {
         Failure::DiskFull
         | Failure::TagFull
         | Failure::Disputed(_)
+        | Failure::Fenced
         | Failure::Contended
         | Failure::Invalid(_) => None,
     }
@@ -340,7 +341,9 @@ impl Lanes {
                 self.room_bytes,
             ),
             // The client did not ask for a batch, so it must not suffer for one, which may hold deletes that a full disk allows.
-            Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_)) if count > 1 => {
+            Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Fenced)
+                if count > 1 =>
+            {
                 Split::Divide(count)
             }
             Err(failure) => Split::Failed(failure),

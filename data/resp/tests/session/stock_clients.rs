@@ -38,6 +38,7 @@ fn no_failure_has_a_word_on_which_a_client_resends_its_pipeline() {
         Failure::TagFull,
         Failure::Disputed("a".into()),
         Failure::Restoring,
+        Failure::Fenced,
     ];
     for first in ["GET a", "SET a 1", "DEL a b", "WATCH a", "DELRANGE a b", "SCAN 0", "SNAPSHOT CREATE"] {
         for failure in failures.iter().map(Some).chain([None]) {

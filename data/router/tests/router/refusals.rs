@@ -15,11 +15,12 @@ fn only_write(rig: &mut Rig) -> (ProcessId, u64, Command, bool) {
     (batch.to, request.number, request.command.clone(), batch.has_sealed(request.number))
 }
 
-fn refusals() -> [(Outcome, Failure); 5] {
+fn refusals() -> [(Outcome, Failure); 6] {
     [
         (Outcome::DiskFull, Failure::DiskFull),
         (Outcome::TagFull, Failure::TagFull),
         (Outcome::Restoring, Failure::Restoring),
+        (Outcome::Fenced, Failure::Fenced),
         (Outcome::Disputed("k".into()), Failure::Disputed("k".into())),
         (Outcome::Invalid("no".into()), Failure::Invalid("no".into())),
     ]

@@ -274,6 +274,7 @@ fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() 
     run(&rig.cluster, new, "backup create --dir cluster --base fourth --to fifth");
 
     let findings = rig.finish_and(|cluster| {
+        cluster.enact("fence");
         let now = humantime::format_rfc3339_millis(SystemTime::now());
         run(cluster, new, &format!("standby promote {} --after {now}", feed(&standby)));
         run(cluster, new, "feed verify cluster/feed");

@@ -1,6 +1,7 @@
 //! The change feed, with a real feeder beside the cluster.
 
 mod cuts;
+mod fences;
 mod gaps;
 mod records;
 
