@@ -192,3 +192,19 @@ pub fn check_entries(before: Option<&Charter>, charter: &Charter) -> Result<()> 
     }
     check_addresses(before, charter)
 }
+
+#[test]
+fn a_ceremony_gives_cells_to_a_cluster_that_is_large_enough() {
+    let cells = |nodes, setting: &str| {
+        let mut charter = countersign_testbed::genesis(nodes, 12, 1).charter;
+        charter.members.push(countersign_testbed::member("desk".into(), Role::Observer, String::new()));
+        charter.members.iter_mut().skip(nodes + 4).for_each(|member| member.address.clear());
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("name = \"test\"\n{setting}\n{}", Inventory::text_of(&charter)))
+            .unwrap();
+        Inventory::load(file.path()).map(|(_, it)| it.charter.cells().len()).map_err(|it| format!("{it:#}"))
+    };
+    assert_eq!([cells(23, ""), cells(24, ""), cells(60, "")], [Ok(0), Ok(2), Ok(4)]);
+    assert_eq!([cells(60, "cell_size = 30"), cells(60, "cell_size = 99")], [Ok(2), Ok(0)]);
+    assert!(cells(60, "cell_size = 0").unwrap_err().contains("too small"));
+}
