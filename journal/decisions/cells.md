@@ -65,3 +65,14 @@ The last rule turns that against it.
 So it is not the coordinator's choice, and we kept four deaths. Ten cells of which two lose half their nodes in a month are a harsh case: over ten seeds, 7 liars had 1.72 times chance together and 2.07 at worst, and 15 had 1.89 and 2.16. The same 15 without cells, and without such losses, had 1.66 and 1.71 in four seeds.
 
 **A wrong accusation that was the model's.** The honest coordinator was at first reported for leaving nodes full. The model had stopped planning while the ranges that came back to a cell were still resting.
+
+## At full size
+
+[The manual](../../docs/trust/placement.md#the-patient-attacker) has ten seeds of 450 nodes. The aim was to stay within the 1.72 times chance that liars had without cells. With 22 liars the worst day was 1.47. **It is missed with 45, at 1.78, and with three sites, at 2.07.**
+
+We did not trace the first, but in the smaller trials the worst seeds were those in which the cell that lost half its nodes held several liars. The earlier figure had no such loss.
+
+The second is older than cells. The attacker had never been run with sites. On 210 nodes and 42,000 ranges, ten liars had 2.9 times chance without cells (one seed), and 1.9 to 2.0 with them (three). Their gain grew steadily, and not only on the days of losses.
+We infer that the cause is the window: two of its three sites offer one node, so a cap has nothing to choose from. A due move could go on down the ranking when that node is at a pair's cap, as it does after a stall. That is not built.
+
+The test for pairing needed only its chance counted by cell. With its three old lines it accused no honest coordinator in 20 months, and reported 29 of 30 attackers on the first day. Among 30,000 ranges it reported only 4 of 20, though all were reported for filling nodes.
