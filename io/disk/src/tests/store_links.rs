@@ -223,3 +223,17 @@ fn a_lookup_from_before_a_link_does_not_cache_that_its_row_is_absent() {
         .into_iter()
         .for_each(|it| assert_eq!(store.get(Space::Data, &row(0, it)), Ok(Some("linked".into()))));
 }
+
+#[test]
+fn a_cutoff_from_before_a_link_hides_none_of_its_ids() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open_store(dir.path());
+    let staged = staged(&mut store, 0, 5, &dated(1)).unwrap();
+    store.delete_older(&Span::default(), 2);
+    checkpoint(&mut store);
+    store.delete_older(&Span::default(), 3);
+    assert!(store.link(staged, &spans(0)).is_ok());
+    assert_eq!(contents(&mut store, Space::Once).unwrap().len(), 5);
+    checkpoint(&mut store);
+    assert_eq!(contents(&mut store, Space::Once).unwrap().len(), 5);
+}
