@@ -110,7 +110,7 @@ impl Archive {
         let Some((opened, hash)) = self.read_with(&name, open).await? else { return Ok(None) };
         let stored = Stored::new(opened, hash);
         ensure!(stored.number == number, "{name} of {} is damaged: it belongs elsewhere", self.vault);
-        self.ends.admit(&stored)?;
+        self.ends.admit(&stored, stored.signer)?;
         self.manifests.iter().for_each(|cache| cache.insert(number, stored.clone()));
         Ok(Some(stored))
     }
@@ -188,7 +188,7 @@ impl Archive {
             self.vault
         );
         // It may have been read ahead of that one.
-        self.ends.admit(next)
+        self.ends.admit(next, next.signer)
     }
 
     /// The first of the numbers whose manifest `is_reached`, or the one after them all. All later ones must be so too,

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use anyhow::{Result, ensure};
 use countersign_types::PublicKey;
 
-use super::archive::Stored;
+use super::manifest::Manifest;
 
 /// For each key, the number of the first manifest that this reader has seen to end it.
 #[derive(Default)]
@@ -17,14 +17,13 @@ pub struct Ends(Mutex<BTreeMap<PublicKey, u64>>);
 
 impl Ends {
     /// Refuses a manifest whose signer an earlier one has ended, and notes the keys that it ends itself.
-    pub fn admit(&self, manifest: &Stored) -> Result<()> {
+    pub fn admit(&self, manifest: &Manifest, signer: PublicKey) -> Result<()> {
         let (mut ends, number) = (self.0.lock().expect("no thread panics with the lock"), manifest.number);
-        if let Some(&end) = ends.get(&manifest.signer) {
+        if let Some(&end) = ends.get(&signer) {
             ensure!(
                 number <= end,
-                "manifest {number} is forged: operators had ended its key, {}, by manifest {end}. Take away its \
-                 writer's access to the archive, and delete the manifests from {number} on",
-                manifest.signer
+                "manifest {number} is forged: operators had ended its key, {signer}, by manifest {end}. Take away its \
+                 writer's access to the archive, and delete the manifests from {number} on"
             );
         }
         for &key in &manifest.ended_keys {
