@@ -13,6 +13,7 @@
 pub mod agreement;
 pub mod catch_up;
 pub mod first_copy;
+mod head;
 mod install;
 pub mod intake;
 pub mod laps;

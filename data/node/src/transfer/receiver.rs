@@ -14,8 +14,8 @@ use countersign_types::wire::image::{ImageNote, Manifest, Offer, Piece};
 use countersign_types::wire::replica::{Body, Cursor, Summary};
 use countersign_types::{Hash, Millis, ProcessId, Span};
 
+use super::head::Head;
 use super::sink::{Installed, Sink, Sunk, WAITING_PIECES};
-use super::stream::Head;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;

@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use countersign_raft::Environment;
 use countersign_types::disk::Store;
 use countersign_types::order::Seat;
-use countersign_types::sessions::Replies;
 use countersign_types::wire::image::{ImageNote, Manifest, Offer, Piece};
-use countersign_types::wire::replica::{Body, Cursor, Summary};
-use countersign_types::{Feature, Hash, Millis, ProcessId};
+use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::{Feature, Millis, ProcessId};
 
+use super::head::Head;
 use super::receiver::{PULLED_AT_ONCE, Receiver};
 use super::round::Round;
 use super::sink::{Installed, Sink, Sunk};
@@ -43,28 +43,6 @@ pub struct Stream {
     moved_at: Millis,
     tell_at: Millis,
     has_ended: bool,
-}
-
-/// The first pieces of what one holder says is the image.
-pub struct Head {
-    pub summary: Summary,
-    pub replies: Replies,
-    /// Where the next piece begins.
-    pub next: Option<Cursor>,
-    pub sink: Sink,
-    hashes: Vec<Hash>,
-    bytes: u64,
-}
-
-impl Head {
-    pub fn pieces(&self) -> u32 {
-        self.hashes.len() as u32
-    }
-
-    /// The hash of the image that goes on with this link.
-    pub fn hash_before(&self, rest: Hash) -> Hash {
-        self.hashes.iter().rfold(rest, |rest, &contents| Piece::link(contents, rest))
-    }
 }
 
 impl Stream {
