@@ -68,11 +68,11 @@ So it is not the coordinator's choice, and we kept four deaths. Ten cells of whi
 
 ## At full size
 
-[The manual](../../docs/trust/placement.md#the-patient-attacker) has ten seeds of 450 nodes. The aim was to stay within the 1.72 times chance that liars had without cells. With 22 liars the worst day was 1.47. **It is missed with 45, at 1.78, and with three sites, at 2.07.**
+[The manual](../../docs/trust/placement.md#the-patient-attacker) has ten seeds of 450 nodes. The aim was to stay within the 1.72 times chance that liars had without cells. With 9 and 22 liars the worst days were 1.38 and 1.47. **It is missed with 45, at 1.78, and with three sites, at 2.07.**
 
 We did not trace the first, but in the smaller trials the worst seeds were those in which the cell that lost half its nodes held several liars. The earlier figure had no such loss.
 
 The second is older than cells. The attacker had never been run with sites. On 210 nodes and 42,000 ranges, ten liars had 2.9 times chance without cells (one seed), and 1.9 to 2.0 with them (three). Their gain grew steadily, and not only on the days of losses.
 We infer that the cause is the window: two of its three sites offer one node, so a cap has nothing to choose from. A due move could go on down the ranking when that node is at a pair's cap, as it does after a stall. That is not built.
 
-The test for pairing needed only its chance counted by cell. With its three old lines it accused no honest coordinator in 20 months, and reported 29 of 30 attackers on the first day. Among 30,000 ranges it reported only 4 of 20, though all were reported for filling nodes.
+The test for pairing now counts chance by cell. With its three old lines it accused no honest coordinator in 20 months, and reported 29 of 30 attackers with 22 or 45 nodes on the first day. With nine nodes it reported only 2 of 10, probably since few of them share a cell. Among 30,000 ranges it reported only 4 of 20, though all were reported for filling nodes.
