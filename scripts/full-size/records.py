@@ -51,9 +51,9 @@ class Records:
         self.kit, self.device, self.tunnel, self.it = kit, device, tunnel, Layout.of(kit)
         self.all: defaultdict[str, list[Json]] = defaultdict(list)
         self.seconds: defaultdict[tuple[str, int], dict[int, Json]] = defaultdict(dict)
-        packs = {(path.parent.name, path.name): path for path in fetched.rglob("records.*.xz")}
-        for (folder, _), path in packs.items():
-            machine = int(re.findall(r"\d+", folder)[-1])
+        paths = fetched.rglob("records.*.xz")
+        packs = {(int(re.findall(r"\d+", str(path.parent))[-1]), path.name): path for path in paths}
+        for (machine, _), path in packs.items():
             for record in map(json.loads, lzma.decompress(path.read_bytes()).splitlines()):
                 record["m"] = machine
                 if record["k"] in ("machine", "network"):
