@@ -23,7 +23,7 @@ A cluster without cells has as many partners as nodes, so it keeps every timer t
 
 ## Partners
 
-A partner is a member of a range that the node holds. It lapses a minute after the last. A ping no longer makes one: that was there so that two nodes measure each other's round trip, and nodes that share a range both do so anyway.
+A partner is a member of a range that the node holds. Every membership that is not yet committed counts: a reader of the first version found that a copy which took two moves at once would have waited for ever for a dead voter between them. It lapses a minute after the last. A ping no longer makes one: that was there so that two nodes measure each other's round trip, and nodes that share a range both do so anyway.
 
 A node now lists and claims only its partners. Before, all 435 survivors of a rack's loss claimed all 15 lost nodes at the approvers, and named them in every lease. In cells 210 claim one each. Leaving a node in is always safe, and no range waits for one that is no partner.
 
@@ -34,6 +34,6 @@ A node now lists and claims only its partners. Before, all 435 survivors of a ra
 
 ## The simulator
 
-A third of its seeds now run as if they were a cell of a cluster of 450, through `Options::least_scale`.
+A third of its seeds now run as if they were a cell of a cluster of 450, through `Options::least_nodes`.
 
 **We tried an eighth of them as 450 nodes without cells, and took that out.** Four of the first nine tests failed, each at its first such check. In three, `status` had not named a node that was cut off in time, since that takes 8 s there and not 2. In one, a restart beside a failed node took over 2 s. Those are the released timers, which no simulated cluster had been large enough to run. We did not loosen the checks, so **the timers of a large cluster without cells are still untested there, and miss those two bounds.**

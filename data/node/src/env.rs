@@ -114,7 +114,7 @@ impl Env {
             clock,
             options,
             chain,
-            peers: Peers::new(me, options.least_scale),
+            peers: Peers::new(me, options.least_nodes),
             starts: Starts::default(),
             local: Local { is_replaying: true, started_at: clock.steady_ms, lapse, ..Local::default() },
             budgets: Budgets::new(options.turn_work),

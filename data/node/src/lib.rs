@@ -10,7 +10,7 @@
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust`, `acts` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `beats`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `presence`, `limits`, `scale` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `beats`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `presence`, `scale`, `limits` |
 //!
 //! `docs/internals/tour.md` follows a write, a read and a move through them.
 
@@ -71,6 +71,5 @@ pub use node::Node;
 pub use node::stop::Stopping;
 pub use node::view::CopyView;
 pub use range::payload::claim;
-pub use scale::Scale;
 #[cfg(feature = "alterations")]
 pub use transfer::agreement;

@@ -25,8 +25,8 @@ pub struct Options {
     /// time, and serves a tenth more. In a larger one the two added notes would mostly travel alone, and packets are what
     /// limits it. See `journal/decisions/early-entries.md`.
     pub early_members: u64,
-    /// The node acts as if its cluster were at least this large. That lets a small simulated one run a large one's code.
-    pub least_scale: crate::Scale,
+    /// The node acts as if its cluster had at least this many nodes. So a small simulated one can run as a large one's cell.
+    pub least_nodes: u64,
 }
 
 impl Default for Options {
@@ -39,7 +39,7 @@ impl Default for Options {
             piece_bytes: 256 << 10,
             turn_work: 2048,
             early_members: 24,
-            least_scale: Default::default(),
+            least_nodes: 0,
         }
     }
 }
@@ -203,7 +203,7 @@ pub const ROUTINE_PINGS_AT_ONCE: u64 = 8;
 /// A partner stays one for this long after the last range that the two shared, and the node looks through its copies this often.
 pub const PARTNER_LAPSE_MS: Millis = 60_000;
 pub const REVIEW_PARTNERS_MS: Millis = 10_000;
-/// Each step of the [`Scale`](crate::Scale). With so many partners, routine pings are too far apart to be what finds a failure.
+/// Each step of the [`Scale`](crate::scale::Scale). With so many partners, routine pings are too far apart to be what finds a failure.
 pub const MANY_NODES: u64 = 128;
 /// Timeouts stretch with that by no more than this, or a failover would outlast the requests that wait for it.
 pub const MOST_CROWD_MS: Millis = 240;

@@ -21,55 +21,47 @@ pub struct Scale {
 }
 
 impl Scale {
-    pub(crate) fn at_least(self, least: Self) -> Self {
-        Self {
-            members: self.members.max(least.members),
-            nodes: self.nodes.max(least.nodes),
-            partners: self.partners.max(least.partners),
-        }
-    }
-
     /// How many times rarer repeats to partners are than in a small cluster. A node that seems silent is asked by all its
     /// partners, and if it is only swamped then hundreds of them would keep it so.
-    pub(crate) fn thinning(self) -> u64 {
+    pub fn thinning(self) -> u64 {
         1 + self.partners / MANY_NODES
     }
 
     /// The same for what every node of the cluster does.
-    pub(crate) fn crowding(self) -> u64 {
+    pub fn crowding(self) -> u64 {
         1 + self.nodes.max(self.partners) / MANY_NODES
     }
 
     /// A large cluster has so many ranges that few take a second write soon. A notice for each would double its notes.
-    pub(crate) fn notice_ms(self, usual_ms: Millis) -> Millis {
+    pub fn notice_ms(self, usual_ms: Millis) -> Millis {
         usual_ms * self.crowding().pow(2)
     }
 
     /// A lost rack brings each node of a large cluster dozens of copies, which should share their checkpoints.
-    pub(crate) fn extra_checkpoint_ms(self) -> Millis {
+    pub fn extra_checkpoint_ms(self) -> Millis {
         (self.crowding() - 1) * THINNED_CHECKPOINT_MS
     }
 
     /// The least time between two messages of claims. Every partner of a lost node sends them to the same approvers.
-    pub(crate) fn claims_gap_ms(self) -> Millis {
+    pub fn claims_gap_ms(self) -> Millis {
         if self.thinning() > 1 { PROBE_MS } else { 0 }
     }
 
     /// The least time between two batches of statements, and how long they gather while moves are under way.
-    pub(crate) fn statements_ms(self) -> (Millis, Millis) {
+    pub fn statements_ms(self) -> (Millis, Millis) {
         (STATEMENT_SPACING_MS.max(self.members * SPACING_MS_PER_MEMBER), self.members * GATHER_MS_PER_MEMBER)
     }
 
     /// How many moves a busy leader and an idle one may be starting, if there is a limit. Moves within a cell share
     /// their packets, so more of them cost the network the same.
-    pub(crate) fn starting_moves(self) -> Option<RangeInclusive<u64>> {
+    pub fn starting_moves(self) -> Option<RangeInclusive<u64>> {
         let sharing = (self.nodes.min(MANY_NODES) / self.partners.max(1)).clamp(1, MOST_SHARING_MOVES);
         (self.members > UNPACED_MEMBERS)
             .then(|| sharing * STARTING_MOVES.start()..=sharing * STARTING_MOVES.end())
     }
 
     /// How long any leader may take to start so many moves, however busy or far it is, and whoever its partners are.
-    pub(crate) fn time_to_start_ms(self, moves: u64) -> Millis {
+    pub fn time_to_start_ms(self, moves: u64) -> Millis {
         self.starting_moves().map_or(0, |_| moves * STARTING_MS / *STARTING_MOVES.start())
     }
 }

@@ -89,7 +89,7 @@ impl<C: Change> Members<C> {
     }
 
     /// The committed membership, and those that may follow it.
-    pub(crate) fn current(&self) -> impl Iterator<Item = &Shape> {
+    pub fn current(&self) -> impl Iterator<Item = &Shape> {
         (self.committed..=self.changes.len()).map(|changes| self.after(changes))
     }
 

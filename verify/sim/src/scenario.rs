@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use countersign_node::{Options, Scale};
+use countersign_node::Options;
 use countersign_types::{
     Bytes, Charter, Genesis, Hash, Identity, Limits, Member, ProcessId, Role, SecretKey, Standing,
 };
@@ -104,10 +104,7 @@ impl Scenario {
                 piece_bytes: pick(random, &[128, 1 << 10, 64 << 10]),
                 turn_work: pick(random, &[8, 8, 512, 2048]),
                 early_members: if cluster.0[0].is_multiple_of(4) { 0 } else { u64::MAX },
-                least_scale: match cluster.0[3] % 3 {
-                    0 => Scale { members: 490, nodes: 449, partners: 14 },
-                    _ => Scale::default(),
-                },
+                least_nodes: if cluster.0[3].is_multiple_of(3) { 450 } else { 0 },
             },
             checkpoint_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
             latency: pick(random, &[MS / 2, 2 * MS, 15 * MS]),

@@ -78,9 +78,10 @@ pub struct Peers {
     /// The nodes that share a range with this one, by when each was last pinged.
     partners: BTreeSet<(Option<Millis>, ProcessId)>,
     reviewed_at: Millis,
-    /// The cluster's size, or the least that the node takes it for.
-    size: Scale,
-    least_size: Scale,
+    /// The cluster's size, and the least that the node takes it for.
+    members: u64,
+    nodes: u64,
+    least_nodes: u64,
     /// Includes every node that is wanted, awaited or silent, so that a tick need look at no others.
     watched: BTreeSet<ProcessId>,
     pub alone: Alone,
@@ -113,16 +114,17 @@ fn follow(median: &mut Millis, sample: Millis) {
 }
 
 impl Peers {
-    pub fn new(me: ProcessId, least_size: Scale) -> Self {
-        Self { me, size: least_size, least_size, ..Self::default() }
+    pub fn new(me: ProcessId, least_nodes: u64) -> Self {
+        Self { me, least_nodes, ..Self::default() }
     }
 
     pub fn note_size(&mut self, members: u64, nodes: u64) {
-        self.size = Scale { members, nodes: nodes.saturating_sub(1), partners: 0 }.at_least(self.least_size);
+        (self.members, self.nodes) = (members, nodes);
     }
 
     pub fn scale(&self) -> Scale {
-        Scale { partners: self.size.partners.max(self.partners.len() as u64), ..self.size }
+        let [members, nodes] = [self.members, self.nodes].map(|count| count.max(self.least_nodes));
+        Scale { members, nodes: nodes.saturating_sub(1), partners: self.partners.len() as u64 }
     }
 
     fn get(&self, node: ProcessId) -> Option<&State> {

@@ -52,7 +52,8 @@ impl Node {
         restart::note_recoveries(&mut self.executor, stats.is_some());
         restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
         let Executor { env, replicas, services, .. } = &mut self.executor;
-        let shapes = replicas.all().flat_map(|it| [it.state.shape(), it.state.latest()]);
+        let shapes =
+            replicas.all().flat_map(|it| it.state.raft.members().current().chain([it.state.shape()]));
         env.peers.review_partners(shapes.flat_map(|shape| shape.members().map(|seat| seat.node)), now);
         if stats.is_some() {
             env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);

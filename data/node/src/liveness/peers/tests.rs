@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn pings_keep_to_their_budget_when_every_peer_is_silent_and_still_reach_each() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     (1..450).for_each(|node| peers.lose(ProcessId(node), 0));
     let mut pings: Vec<_> = (0..10_000).step_by(20).flat_map(|now| peers.tick(now)).collect();
     assert!(pings.len() as Millis <= PINGS.burst + 10 * PINGS.per_s);
@@ -17,14 +17,14 @@ fn pings_keep_to_their_budget_when_every_peer_is_silent_and_still_reach_each() {
 
 #[test]
 fn a_peer_whose_log_has_stalled_is_still_known_to_be_full() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     peers.hear(ProcessId(1), false, true, 0);
     assert!(peers.is_full(ProcessId(1)) && !peers.hears(ProcessId(1)));
 }
 
 #[test]
 fn timeouts_stretch_only_when_more_than_two_racks_are_silent() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     let mut delay_with = |silent| {
         (1..=silent).for_each(|node| peers.add_partner(ProcessId(node), 0));
         (1..=silent).for_each(|node| peers.lose(ProcessId(node), 0));
@@ -36,7 +36,7 @@ fn timeouts_stretch_only_when_more_than_two_racks_are_silent() {
 
 #[test]
 fn a_lost_site_stretches_no_timeout_but_silence_in_two_sites_does() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     peers.sites = [0..150, 150..300, 300..450].map(|ids| ids.map(ProcessId).collect()).into();
     let mut delay_with = |silent: std::ops::Range<u16>| {
         silent.clone().for_each(|node| peers.add_partner(ProcessId(node), 0));
@@ -49,7 +49,7 @@ fn a_lost_site_stretches_no_timeout_but_silence_in_two_sites_does() {
 
 #[test]
 fn nodes_that_are_dead_or_retired_stretch_no_timeout_and_the_retired_are_not_pinged() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     for node in (1..=300).map(ProcessId) {
         peers.add_partner(node, 0);
         peers.lose(node, 0);
@@ -62,7 +62,7 @@ fn nodes_that_are_dead_or_retired_stretch_no_timeout_and_the_retired_are_not_pin
 
 #[test]
 fn in_a_large_cluster_a_silent_node_is_pinged_every_two_seconds() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     (1..450).for_each(|node| peers.add_partner(ProcessId(node), 0));
     peers.lose(ProcessId(1), 0);
     let mut unanswered = 0;
@@ -77,7 +77,7 @@ fn in_a_large_cluster_a_silent_node_is_pinged_every_two_seconds() {
 #[test]
 fn only_a_large_cluster_that_lags_all_over_waits_longer_for_it() {
     let patience = |nodes, lag_ms| {
-        let mut peers = Peers::new(ProcessId(0), Scale::default());
+        let mut peers = Peers::new(ProcessId(0), 0);
         (1..nodes).for_each(|node| peers.add_partner(ProcessId(node), 0));
         peers.usual_cost_ms = lag_ms;
         peers.patience(400)
@@ -88,7 +88,7 @@ fn only_a_large_cluster_that_lags_all_over_waits_longer_for_it() {
 
 #[test]
 fn a_few_slow_peers_stretch_no_timeout_however_often_they_are_pinged() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     (1..450).for_each(|node| peers.add_partner(ProcessId(node), 0));
     for (now, sound) in (1_000..).step_by(100).zip(4..450) {
         (1..4).for_each(|slow| peers.sample(ProcessId(slow), 800, 300, now));
@@ -101,7 +101,7 @@ fn a_few_slow_peers_stretch_no_timeout_however_often_they_are_pinged() {
 #[test]
 fn a_node_with_many_peers_takes_the_blame_if_most_of_its_links_are_very_slow() {
     let network_ms = |nodes, slow_ms| {
-        let mut peers = Peers::new(ProcessId(0), Scale::default());
+        let mut peers = Peers::new(ProcessId(0), 0);
         (1..nodes).for_each(|node| peers.add_partner(ProcessId(node), 0));
         for (now, node) in (1..=1_000).map(|second| 1_000 * second).zip((1..nodes).cycle()) {
             peers.sample(ProcessId(node), if node % 4 == 0 { 0 } else { slow_ms }, 0, now);
@@ -113,7 +113,7 @@ fn a_node_with_many_peers_takes_the_blame_if_most_of_its_links_are_very_slow() {
 
 #[test]
 fn two_lost_racks_of_thirty_stretch_no_timeout_among_a_thousand_nodes() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     (1..1_000).for_each(|node| peers.add_partner(ProcessId(node), 0));
     (1..=68).for_each(|node| peers.lose(ProcessId(node), 0));
     peers.tick(0);
@@ -122,7 +122,7 @@ fn two_lost_racks_of_thirty_stretch_no_timeout_among_a_thousand_nodes() {
 
 #[test]
 fn routine_pings_do_not_stay_in_step() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     (1..450).for_each(|node| peers.add_partner(ProcessId(node), 0));
     let mut tick = |now| peers.tick(now).into_iter().map(|node| peers.hear(node, true, false, now)).count();
     assert_eq!(tick(0), 449);
@@ -134,7 +134,7 @@ fn routine_pings_do_not_stay_in_step() {
 #[test]
 #[should_panic(expected = "too late to be shut out")]
 fn known_issue_an_idle_node_with_sixty_partners_takes_over_a_second_to_miss_one() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     (1..=60).for_each(|node| peers.add_partner(ProcessId(node), 0));
     peers.tick(0).into_iter().for_each(|node| peers.hear(node, true, false, 0));
     (20..=1_000).step_by(20).for_each(|now| drop(peers.tick(now)));
@@ -143,7 +143,7 @@ fn known_issue_an_idle_node_with_sixty_partners_takes_over_a_second_to_miss_one(
 
 #[test]
 fn a_node_that_is_told_to_suspect_itself_does_not() {
-    let mut peers = Peers::new(ProcessId(0), Scale::default());
+    let mut peers = Peers::new(ProcessId(0), 0);
     [0, 1].map(ProcessId).into_iter().for_each(|node| peers.suspect(node));
     (0..=SILENT_AFTER_MS).for_each(|now| drop(peers.tick(now)));
     assert_eq!(peers.silent().collect::<Vec<_>>(), [ProcessId(1)]);
@@ -162,7 +162,7 @@ fn a_large_cluster_repeats_an_unanswered_ping_less_often() {
 
 #[test]
 fn nodes_that_were_added_and_never_started_stretch_no_timeout_and_take_no_partners_ping() {
-    let (mut peers, partner) = (Peers::new(ProcessId(0), Scale::default()), ProcessId(1));
+    let (mut peers, partner) = (Peers::new(ProcessId(0), 0), ProcessId(1));
     peers.add_partner(partner, 0);
     let (mut pinged, mut heard_at) = (BTreeSet::new(), 0);
     for now in (0..20_000).step_by(20) {
