@@ -59,6 +59,8 @@ pub(crate) struct Link {
     /// Whether the link is already listed for reading, and for writing.
     pub listed_to_read: bool,
     pub listed_to_write: bool,
+    /// The last round in which it was read.
+    pub read_in_round: u32,
     pub spaced: Spaced,
     pub congestion: Congestion,
     pub owes_answer: bool,
@@ -93,6 +95,7 @@ impl Link {
             incoming: Incoming::default(),
             listed_to_read: false,
             listed_to_write: false,
+            read_in_round: 0,
             spaced: Spaced::default(),
             congestion: Congestion::default(),
             owes_answer: false,

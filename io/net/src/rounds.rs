@@ -40,13 +40,13 @@ impl Rounds {
         self.round_trip
     }
 
-    /// A round has begun with this many links to read, after the loop had nothing to do for `idle`.
+    /// A round has read this many links, and then the loop had nothing to do for `idle`.
     ///
     /// A longer round finds more links ready only if their senders do not wait for each other's answers. So rounds begin when
     /// the loop falls behind, hold under such load, and end with it.
-    pub fn note_round(&mut self, ready_links: u32, idle: Duration) {
+    pub fn note_round(&mut self, heard_links: u32, idle: Duration) {
         let full = self.round_trip.max(self.relief);
-        let wanted = full * ready_links.saturating_sub(FREE_LINKS).min(FULL_LINKS) / FULL_LINKS;
+        let wanted = full * heard_links.saturating_sub(FREE_LINKS).min(FULL_LINKS) / FULL_LINKS;
         let last = if idle < *FULL_ROUND.end() { self.length } else { Duration::ZERO };
         self.length = (7 * last + wanted) / 8;
     }

@@ -107,6 +107,9 @@ pub(crate) struct Links {
     to_write: VecDeque<Slot>,
     pub spacing: Spacing,
     pub timing: Timing,
+    /// This round's number, and the links that have been read in it.
+    round: u32,
+    heard_links: u32,
     /// Links with something to read, whose keys have spent their shares.
     deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
@@ -163,6 +166,8 @@ impl Links {
             to_write: VecDeque::new(),
             spacing: Spacing::default(),
             timing: Timing::default(),
+            round: 0,
+            heard_links: 0,
             deferred: Vec::new(),
             lost: Vec::new(),
             plain: Vec::new(),
