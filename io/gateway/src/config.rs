@@ -17,6 +17,8 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// How many threads serve clients.
     pub threads: usize,
+    /// How many more take clients once each of those has several hundred.
+    pub spare_threads: usize,
     pub access: AccessLog,
 }
 

@@ -50,6 +50,8 @@ pub struct Gateway {
     /// Only for what all its clones share.
     service: Service,
     threads: Vec<Handle>,
+    /// The rest are spare.
+    usual_threads: usize,
     /// For each shard, the clients that it has ever been given.
     assigned: Vec<usize>,
     gauges: Arc<Gauges>,
@@ -62,7 +64,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn bind(config: Config, network: Network, mut router: Router) -> Result<Self, GatewayError> {
-        let Config { listen, users, tls, threads, access } = config;
+        let Config { listen, users, tls, threads, spare_threads, access } = config;
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(GatewayError::NeedsTls(listen));
         }
@@ -73,20 +75,23 @@ impl Gateway {
         let (listener, address) = Listener::bind(listen, network.registry(), LISTENER)
             .map_err(|error| GatewayError::Listen(listen, error))?;
         let seed = u64::from_le_bytes(random());
-        let threads = threads.clamp(1, MAX_THREADS);
+        let usual_threads = threads.clamp(1, MAX_THREADS);
+        let threads = MAX_THREADS.min(usual_threads + spare_threads);
         let users_digest = users::digest(&users);
         let records = Records::open(&mut router, users::accounts(&users), countersign_net::now());
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
+        gauges.threads_in_use.store(usual_threads, Ordering::Relaxed);
         service.access = access;
         let waker = network.waker();
         // If a wake-up is ever lost, the next tick does its work.
         service.purgers = Some(Arc::new(Purgers::new(move || drop(waker.wake()))));
         let spawn = |number| {
-            let sibling = router.sibling(threads, u64::from_le_bytes(random()), countersign_net::now());
+            let sibling = router.sibling(usual_threads, u64::from_le_bytes(random()), countersign_net::now());
             Thread::spawn(number, sibling, service.clone(), gauges.clone())
         };
         Ok(Self {
             threads: (0..threads).map(spawn).collect::<Result<_, _>>().map_err(GatewayError::Threads)?,
+            usual_threads,
             service,
             assigned: vec![0; threads],
             gauges,
@@ -206,6 +211,8 @@ impl Gateway {
     fn sweep(&mut self, now: Now) {
         self.listener.iter_mut().for_each(Listener::retry);
         self.max_clients = max_clients(&self.router, self.threads.len());
+        let spares_in_use = self.loads().skip(self.usual_threads).filter(|load| load.clients > 0).count();
+        self.gauges.threads_in_use.store(self.usual_threads + spares_in_use, Ordering::Relaxed);
         let total = self.gauges.total();
         // The charter has grown or the limit has been lowered, and the router's own links come first.
         if total.connected > self.max_clients + MAX_DISPLACING {
@@ -262,7 +269,7 @@ impl Gateway {
             };
             shard
         } else {
-            (0..loads.len()).min_by_key(|&shard| loads[shard].clients).expect("there is a thread")
+            choose_thread(loads, self.usual_threads)
         };
         self.assigned[shard] += 1;
         self.threads[shard].send(Input::Client { stream, displaces: is_full, since_ms: self.accepting_ms });
@@ -282,10 +289,30 @@ impl Gateway {
     }
 }
 
+/// The least loaded of as many threads as the clients call for. A thread that has had none has no links to nodes.
+fn choose_thread(loads: &[Load], usual_threads: usize) -> usize {
+    let clients = loads.iter().map(|load| load.clients).sum::<usize>();
+    let threads = (1 + clients / CLIENTS_PER_THREAD).clamp(usual_threads, loads.len());
+    (0..threads).min_by_key(|&thread| loads[thread].clients).expect("there is a thread")
+}
+
 fn max_clients(router: &Router, threads: usize) -> usize {
     let charter = router.log().charter();
     let links =
         [Role::Node, Role::Approver].map(|role| charter.with_role(role).count()).iter().sum::<usize>();
     let spare = descriptors::spare(charter, Role::Router);
     spare.saturating_sub(threads * (links + DESCRIPTORS_PER_THREAD)).max(spare / 2).min(MAX_CONNECTIONS)
+}
+
+#[test]
+fn spare_threads_take_clients_only_once_the_others_have_many() {
+    let spread = |clients| {
+        let mut loads = [(); 4].map(|()| Load { clients: 0, anonymous: 0, arriving: 0 });
+        (0..clients).for_each(|_| loads[choose_thread(&loads, 2)].clients += 1);
+        loads.map(|load| load.clients)
+    };
+    assert_eq!(
+        [128, 1_024, 1_100, 2_048, 8_000].map(spread),
+        [[64, 64, 0, 0], [512, 512, 0, 0], [512, 512, 76, 0], [512; 4], [2_000; 4]]
+    );
 }

@@ -49,6 +49,8 @@ pub struct Gauges {
     counts: Vec<Mutex<Counts>>,
     /// What all connections hold, as closely as their threads must know it.
     pub buffered_bytes: AtomicUsize,
+    /// The threads among which the bounds on requests are divided. A spare one counts while it has clients.
+    pub threads_in_use: AtomicUsize,
     /// As of each thread's last sweep.
     pub routing: Mutex<(Vec<Routing>, Latencies)>,
 }
@@ -63,6 +65,7 @@ impl Gauges {
         Self {
             counts: (0..shards).map(|_| Mutex::default()).collect(),
             buffered_bytes: AtomicUsize::new(0),
+            threads_in_use: AtomicUsize::new(shards),
             routing,
         }
     }

@@ -9,6 +9,9 @@ use countersign_types::rate::Rate;
 pub(crate) const MAX_CONNECTIONS: usize = 1 << 16;
 /// Each has a link to every node, and a session that ranges must remember.
 pub const MAX_THREADS: usize = 16;
+/// With more, clients mostly send one request at a time, and their system calls cost a router more than their requests cost
+/// the nodes. With fewer, another thread would only send the nodes smaller batches. See `journal/decisions/spare-threads.md`.
+pub(crate) const CLIENTS_PER_THREAD: usize = 512;
 /// In a full router, this many newcomers may be on their way to displace clients that have not logged in.
 pub(crate) const MAX_DISPLACING: usize = 4;
 /// Besides its links: the poller, the links' handle to it, and the waker.

@@ -629,7 +629,7 @@ impl Shard {
     }
 
     fn evict_anonymous(&mut self) {
-        while self.slots.anonymous_bytes > MAX_ANONYMOUS_BYTES / self.gauges.shards()
+        while self.slots.anonymous_bytes > MAX_ANONYMOUS_BYTES / self.gauges.threads_in_use.load(Relaxed)
             && let Some(index) = self.slots.oldest_anonymous()
         {
             self.counts.evicted += 1;

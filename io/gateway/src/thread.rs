@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
@@ -93,6 +94,7 @@ impl Thread {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.shard.sweep(now.steady_ms, |tag| self.dispatcher.is_in_doubt(now, tag));
             self.dispatcher.forsake(now, |tag| self.shard.has_hung_up(tag));
+            self.dispatcher.router.share_among(self.gauges.threads_in_use.load(Relaxed));
             self.gauges.post_routing(self.number, &self.dispatcher, &mut self.shard.latencies);
         }
         self.shard.now_us = self.started.elapsed().as_micros() as u32;

@@ -25,7 +25,14 @@ fn small_cluster() -> Cluster {
 
 fn plain_config() -> Config {
     let users = vec![users::create("default", PASSWORD.as_bytes())];
-    Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None, threads: 3, access: Default::default() }
+    Config {
+        listen: ([127, 0, 0, 1], 0).into(),
+        users,
+        tls: None,
+        threads: 3,
+        spare_threads: 0,
+        access: Default::default(),
+    }
 }
 
 fn bind(cluster: &Cluster, config: Config) -> Result<Gateway, GatewayError> {

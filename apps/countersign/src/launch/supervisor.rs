@@ -117,7 +117,7 @@ impl Supervisor {
         argv.extend(listen.into_iter().flat_map(|address| ["--listen".to_owned(), address.to_string()]));
         if role == Role::Node {
             argv.extend(["--memory".to_owned(), memory_bytes.to_string()]);
-        } else if role == Role::Router {
+        } else if role == Role::Router && routers > 1 {
             argv.extend([
                 "--threads".to_owned(),
                 countersign_gateway::Config::default_threads(routers).to_string(),
