@@ -60,3 +60,5 @@ Three nodes and a router on six cores of a quiet machine, at `965208f` with only
 
 The gain is smaller than hoped, since at that rate each connection sends barely one request in a gap, and its read and its write remain. Payments gained nothing, because pooled clients did not yet count as sources.
 The gap between syncs was not timed alone, and nothing was timed with thirty nodes.
+
+[Rounds](rounds.md) have since replaced the gap between turns.
