@@ -121,11 +121,12 @@
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Letting streaming clients' sockets rest](decisions/resting-sockets.md). A router served a quarter of its streaming sockets in each turn. That cost the nodes' loops a tenth more CPU, and did not raise the rate within 10 ms. So it was taken out.
-- [Rounds](decisions/rounds.md). A loop that many links keep busy sleeps on the clock between turns, for as long as the round trip or its wait for a core calls for. A cell of 16 nodes holds about 1.6 times as much within 10 ms.
+- [Rounds](decisions/rounds.md). A loop that many links keep busy sleeps on the clock between turns, for as long as the round trip or its wait for a core calls for. A cell of 16 nodes holds about 100,000 a second near 10 ms, where it held 60,000. **Not met:** the aim was 210,000, and `realistic` and three nodes gain nothing.
 - [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
 - [Snapshots and slow leaders](decisions/snapshots-and-slow-leaders.md). In a large cluster, slow nodes hold first and may pause for longer. That cures staged failures on 12 nodes, and has not run at full size.
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
+- [A router's spare threads](decisions/spare-threads.md). A router has as many threads again, which take clients only once each of the others has 512. The peak of 2,048 pooled connections doubles. Payments from as many cost a fifth more CPU.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
 - [Stream, stage, and then verify](decisions/staged-and-streamed.md). A ledger is copied three times as fast, for under two fifths of the CPU. Clients' p99 stays within twice the usual only while cores are to spare.
 - [The stalls under payments were the generator's](decisions/stalls-under-payments.md). `bench` began its schedule before its 2,000 connections had logged in, and a busy router took seconds to work that backlog off. It now connects first. Processes also enlarge their table of descriptors at their start.
