@@ -8,7 +8,7 @@
 
 **What failed.** We let a write's reply give way to `UNKNOWN` if it was larger than any one value, and the script then held five times of five. But the independent test of stops showed that this broke the order of a pipeline (`shed-write-is-overtaken`): later writes to its tags had already run, where an error must stop them. So it was undone.
 
-**Fix.** The choice is made when the result comes. No later write to its tags has left then, so they fail with it, as behind any `UNKNOWN`. It uses the reads' own test of lateness, and so covers go-redis, `GETSET` and `GETDEL` with no new guess about a library. A result that is kept is never given up later. With asyncio it need not be, since a reply's timer starts only when the one before has arrived.
+**Fix.** The choice is made when the result comes. No later write to its tags has left then, so they fail with it, as behind any `UNKNOWN`. It uses the reads' own test of lateness, and so covers go-redis with no new guess about a library. A result that is kept is never given up later. With asyncio it need not be, since a reply's timer starts only when the one before has arrived.
 
 **Options.**
 
@@ -21,4 +21,4 @@
 
 **Cost.** Fast links and the blocking client pay too: after a stall of 1 s a write's reply of over 4.6 MB is `UNKNOWN`, and after 3.5 s one of 1.5 MB. Other replies cost one comparison.
 
-**What is left.** With no stall, a reply of over 6 MB needs more than 5 s at 10 Mbit/s. The router does not know the link's speed, and refusing all such replies would refuse them for good.
+**What is left.** A reply that may be [a value's only copy](late-getdel-loses-values.md) does not give way, so its writes can still be resent on a slow link. With no stall, a reply of over 6 MB needs more than 5 s at 10 Mbit/s. The router does not know the link's speed, and refusing all such replies would refuse them for good.

@@ -4,6 +4,7 @@ use countersign_types::Millis;
 use countersign_types::encoded::EncodedCommand;
 
 use super::Outcome;
+use super::only_copy::destroy_what_they_read;
 use crate::batch::Source;
 use crate::dependencies::Cause;
 use crate::frame::{Frame, Protocol};
@@ -17,7 +18,7 @@ pub(crate) enum State {
     /// It stays while it is in flight: a batch may have to be divided, or a read repeated.
     Command(EncodedCommand),
     /// A large write that travels alone does not stay.
-    Sent,
+    Sent { may_bring_only_copy: bool },
     /// It keeps a place in one lane for the command [across tags](super::across) that lies this far before it.
     Seat(u16),
     Settled(Outcome),
@@ -100,7 +101,7 @@ impl Entry {
     /// Whether it is in a lane.
     #[inline]
     pub(crate) fn is_open(&self) -> bool {
-        matches!(self.state, State::Command(_) | State::Sent | State::Seat(_))
+        matches!(self.state, State::Command(_) | State::Sent { .. } | State::Seat(_))
     }
 
     pub(crate) fn writes(&self) -> bool {
@@ -117,11 +118,11 @@ impl Entry {
         if !self.writes() || self.command()?.len() <= MAX_COPIED_BYTES {
             return self.command().cloned();
         }
-        if let State::Command(command) = std::mem::replace(&mut self.state, State::Sent) {
-            Some(command)
-        } else {
-            None
-        }
+        let State::Command(command) = std::mem::take(&mut self.state) else { return None };
+        // Without reads, any value in its reply is one that it has replaced. That spares most large writes the decoding.
+        let may_bring_only_copy = command.values == 0 || destroy_what_they_read([&command]);
+        self.state = State::Sent { may_bring_only_copy };
+        Some(command)
     }
 
     pub(crate) fn command(&self) -> Option<&EncodedCommand> {

@@ -15,6 +15,7 @@
 
 mod across;
 mod entry;
+mod only_copy;
 
 use std::collections::VecDeque;
 use std::iter::successors;

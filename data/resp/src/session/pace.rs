@@ -372,6 +372,7 @@ impl Session {
             && bytes >= SMALL_RESULT_BYTES * usize::from(entry.flight.commands)
             && self.is_held_up(entry, now_ms)
             && self.would_time_out(entry, bytes, now_ms)
+            && !self.lanes.may_bring_only_copy(place)
     }
 
     /// Whether the cluster has kept a client waiting that would resend its writes if it timed out.

@@ -389,6 +389,38 @@ fn a_late_transaction_with_a_large_reply_is_unknown_and_stops_the_writes_behind_
 }
 
 #[test]
+fn a_late_reply_is_kept_if_it_is_the_only_copy_of_a_value() {
+    let long = "w".repeat(2_000);
+    for (requests, is_kept) in [
+        ("GETDEL {a}1; GETDEL {a}2; GETDEL {a}3", true),
+        ("MULTI; GETDEL {a}1; GETDEL {b}2; GETDEL {a}3; EXEC", true),
+        ("MULTI; GETSET {a}1 new; MGET {a}2 {a}3; EXEC", true),
+        ("MULTI; SET {a}1 LONG GET; MGET {a}2 {a}3; EXEC", true),
+        ("MULTI; GETSET {a}1 LONG; GETSET {a}2 LONG; GETSET {a}3 LONG; EXEC", true),
+        ("MULTI; MGET {a}1 {a}2 {a}3; ONCE id DEL {a}2; EXEC", true),
+        ("MULTI; MGET {a}1 {a}2 {a}3; SET {a}2 new; EXEC", true),
+        ("MULTI; ONCE id GETDEL {a}1; MGET {a}2 {a}3; EXEC", false),
+        ("MULTI; MGET {a} {a}1 {a}2 {a}3; INCR {a}; SET {a}note LONG; EXEC", false),
+        ("MULTI; SET {a} 1; MGET {a} {a}1 {a}2 {a}3; EXEC", false),
+    ] {
+        for mut world in [of_redis_py(), of_go_redis()] {
+            for key in ["{a}1", "{a}2", "{a}3", "{b}2"] {
+                world.call_elsewhere(&format!("SET {key} {}", "v".repeat(1 << 20)));
+            }
+            world.send(&requests.replace("LONG", &long));
+            world.take_output();
+            let flight = world.take_only_command();
+            world.service.now_ms = 2_500;
+            world.complete(flight);
+            world.run_commands();
+            let replies = world.take_output();
+            let found = (replies.len() > 3 << 20, replies.contains("-UNKNOWN"));
+            assert_eq!(found, (is_kept, !is_kept), "{requests}: {replies:.100}");
+        }
+    }
+}
+
+#[test]
 fn a_write_keeps_its_large_reply_if_that_is_in_time_or_its_client_would_not_resend() {
     for (world, stall_ms) in [(of_redis_py(), 900), (of_redis_py(), 2_000), (World::new(), 3_500)] {
         assert_eq!(late_exec(world, "{a}large", "INCR {a}", stall_ms).0, [":1", ":2"]);
