@@ -1,6 +1,6 @@
 # An id that holds in any order of steps
 
-> **Routers and commands.** An `ATOMIC` looks for its id in all its tags, in the steps that those get anyway, and still stores it in one. A hash of its keys tells a repeat from another payer's payment.
+> **Routers and commands.** An `ATOMIC` looks for its id in all its tags, in the steps that those get anyway, and still stores it in one. A hash of its steps tells a repeat from another payer's payment.
 
 ## The problem
 
@@ -18,7 +18,7 @@ A cure had to meet five demands:
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | Option | Why, or why not |
 |---|---|
@@ -29,15 +29,27 @@ Only the last was built.
 | The router reads the other tags first | It needs no new message. But it fails 3, or else 4: a read beside the locks can come before the rival's whole transaction |
 | Check the other tags in their `Lock` steps, but lock nothing | Fails 4. Each of two attempts can check the other's tag before the other has locked its id there |
 | Read the id in every tag under a shared lock, and refuse if it is anywhere | Our first design. It is the simplest, and also stops a repeat that has gained a key. But it fails 5: with each payer numbering her payments from 1, nearly all would be refused for good |
-| **The same, but refuse only if the kept write had the same keys** | Chosen |
+| The same, but refuse only if the kept write had the same keys | It also stops a repeat with other amounts. But an independent check showed that it fails 5: Bob's payment 1 to Alice has the keys of her payment 1 to him |
+| **The same, but refuse only if it had the same steps** | Chosen. It is all that a reordering can be |
 
 ## How it works
 
 Every tag of a transaction gets a `Lock` or the `Decide`. Each `Lock` now also takes the id's row in its tag, shared, and returns it if it exists. The home reads its own. A rival needs that row to itself, so one of the two waits, by the usual rule of age. A last operation, `IdsInAllTags`, tells every copy which meaning the entry has.
 
-The kept row has its old form and size, so backups, the feed and standbys carry it unchanged. Its 128 bits of fingerprint now hold a mark, 32 bits for the set of keys, and 64 for the write. One other payment in 4 billion under the same id is refused wrongly, and one old id in 4 billion passes for a new one.
+The kept row has its old form and size, so backups, the feed and standbys carry it unchanged. Its 128 bits of fingerprint now hold a mark, 32 bits for the sum of the steps' hashes, and 64 for the write. One other payment in 4 billion under the same id is refused wrongly, and one old id in 4 billion passes for a new one.
 
-An old id does not say what its keys were. Trying every order would take 20,000 hashes for the manual's payment of eight steps. So it refuses, unless its kept result cannot be that of these steps: another kind of reply, another number of balances, or a failed step on another key. The ids of writes within one tag are of the old kind too, since those never pass through the driver.
+An old id does not say what its keys were. Trying every order would take 20,000 hashes for the manual's payment of eight steps. So it refuses, unless its kept result cannot be that of these steps: another kind of reply, another number of balances, or a failed step on another key.
+
+### An `ATOMIC` within one tag
+
+It never passes through the driver, so at first its id stayed of the old kind. We wrote that wrong refusals would end `keep_once` after the signing, and the same check showed that they never would: Bob's move to his savings under id 2 refused Alice's payment 2 to him. Now such an id has the mark too, with 0 for the sum, so it needs no further hash. Its copies must agree on that, so the entry has to say it:
+
+| Who says it | Why, or why not |
+|---|---|
+| The router, with a last operation | It would have to decode and change every such command, and its reply. A router that has not heard of the signing would leave ids unmarked |
+| The leader, with a higher `Meaning` | A range remembers its highest, and sessions, stamps and images go by it. That is far more than is needed |
+| No one: ids dated after the signing count as new | A restore or a promotion dates old ids afresh |
+| **The leader, with the decision `RunAndMarkSteps`** | Chosen. It takes the byte that `Run` took |
 
 ### A router that has not heard of the signing
 
@@ -53,7 +65,7 @@ A watched `EXEC` that is aborted so gets nil, since its router cannot tell that 
 
 ## What it costs
 
-No round trip, entry or lasting byte. A payment has one more lookup of an id in each other tag, one more row of a lock in each of those that is locked, and one hash of its keys.
+No round trip, entry or lasting byte. A payment has one more lookup of an id in each other tag, one more row of a lock in each of those that is locked, and one XXH3 hash of each step. That replaced a sort of its keys and a SHA-256 of them, with which the figures below were taken. We did not measure again.
 
 `scripts/builds --loads one-bank interbank --duration 8s --keys 100000` ran the commits before and after in turn, on six nodes that shared six cores. Both were `counted` builds.
 
@@ -68,12 +80,12 @@ A cure that we did not build: most of those locks are needless. A payment that h
 
 ## What is left
 
-- A repeat with another first tag and another set of keys runs. Nothing tells it from another payer's payment.
-- For `keep_once` after the signing, a program whose payers share ids can get `IDREUSED` for a payment to someone who used that id before it.
+- A repeat with another first tag runs if any step differs, as with a new time in a record. Nothing tells it from another payer's payment.
+- For `keep_once` after the signing, a program whose payers share ids can get `IDREUSED` for a payment to someone who used that id before it. A backup or a standby from before the signing brings such ids back, for another period.
 - On a full disk a repeat in another order gets `DISKFULL`, which is no outcome.
 
 ## Tests
 
-The scenarios of `transactions/reordered.rs` cover every order, races, another payer, old ids and a late router. The 20,000 random runs of `one_order` and the simulator's payers now repeat ids in another order. `reordered-repeat-pays-twice` races two real routers. The planted bugs are `id-only-in-first-tag`, `other-ids-not-locked`, `earlier-ids-pass-for-others` and `late-router-pays-twice`.
+The scenarios of `transactions/reordered.rs` cover every order, races, another payer, old ids and a late router. The 20,000 random runs of `one_order` and the simulator's payers now repeat ids in another order. `reordered-repeat-pays-twice` races two real routers, and `reverse-payment-gets-idreused` has the two payers. The planted bugs are `id-only-in-first-tag`, `other-ids-not-locked`, `earlier-ids-pass-for-others`, `one-tag-ids-unmarked` and `late-router-pays-twice`.
 
 One planted bug was not caught: a home that skips its quick look for a lock on the id's row. That look was needless, since a rival with the same keys has locked those too, so it is gone.

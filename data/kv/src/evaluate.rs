@@ -56,7 +56,7 @@ pub fn read(
     rows: &mut dyn Rows,
 ) -> Result<Reply, DiskError> {
     // Only writes look at the time.
-    let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
+    let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false };
     match command {
         Command::One(_) | Command::Atomic { .. }
             if let Some(lock) = locks::conflict(command, bounds, rows)? =>

@@ -106,8 +106,8 @@ fn run_once(op: &Op, write: &Write, (clock, is_sought): Ids, draft: &mut Draft) 
     if let Some(first) = first_result(&id_key, fingerprint, draft)? {
         return Ok(first);
     }
-    if is_sought && reordered::concerns(op) {
-        fingerprint = reordered::keyed(op, fingerprint);
+    if (is_sought || clock.marks_steps) && reordered::has_steps(op) {
+        fingerprint = reordered::marked(op, fingerprint);
         for row in reordered::rows(op) {
             if draft.get(Space::Once, &row)?.is_some_and(|it| reordered::may_be_of(op, fingerprint, &it)) {
                 return Ok(Value::Fault(Fault::IdReused));

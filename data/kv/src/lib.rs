@@ -46,7 +46,7 @@ pub const FIRST_MEANING: Meaning = Meaning::FIRST;
 /// The spaces in which a range keeps data.
 pub const SPACES: [Space; 4] = [Space::Data, Space::Once, Space::Past, Space::Locks];
 
-/// What decides when a kept `ONCE` id or a snapshot expires.
+/// What decides how a `ONCE` id is kept, and when it or a snapshot expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Clock {
     /// The range's own count of elapsed time, which never runs fast and ignores changes to the date.
@@ -55,6 +55,8 @@ pub struct Clock {
     pub once_ms: Millis,
     /// It moves in steps of up to this much, so nothing ends until this long after its time.
     pub slack_ms: Millis,
+    /// Whether the id of an `ATOMIC` within one tag is [marked](reordered) as no repeat of one across tags.
+    pub marks_steps: bool,
 }
 
 impl Clock {

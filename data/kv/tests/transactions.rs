@@ -56,7 +56,7 @@ fn finish(changes: Vec<Effect>) -> Command {
 fn run(store: &mut MemoryStore, command: Command, now_ms: u64) -> Told {
     assert_eq!(kv::check(&command), Ok(()));
     codec::decode_within::<Command>(&codec::encode(&command), MAX_REQUEST_MEMORY_BYTES).unwrap();
-    let (clock, mut effects) = (Clock { now_ms, once_ms: 0, slack_ms: 0 }, Vec::new());
+    let (clock, mut effects) = (Clock { now_ms, once_ms: 0, slack_ms: 0, marks_steps: false }, Vec::new());
     let reply = kv::write(&command, &Span::default(), clock, store, &mut effects).unwrap();
     assert!(effects.len() <= MAX_EFFECTS && kv::reply_bytes(&reply) <= kv::MAX_REPLY_BYTES + 32);
     kv::store(&effects, (&Span::default(), &mut None), store);
@@ -146,7 +146,7 @@ fn the_end_of_a_tag_with_the_most_locks_needs_all_that_an_entry_may_change() {
     run(&mut store, lock(&Write::SetMany { pairs }.into()), 7);
     let set = |key| Effect { space: Space::Data, key, value: Some(Bytes::new()) };
     let (end, mut effects) = (finish(keys.into_iter().map(set).collect()), Vec::new());
-    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0 };
+    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0, marks_steps: false };
     kv::write(&end, &Span::default(), clock, &mut store, &mut effects).unwrap();
     assert_eq!((kv::check(&end), effects.len()), (Ok(()), MAX_EFFECTS));
 }

@@ -35,9 +35,9 @@ fn too_large_to_lock(wants: &[Want]) -> Option<Bytes> {
     rows.into_iter().find(|(_, rows)| *rows > kv::MAX_COMMAND_KEYS).map(|(tag, _)| tag[..].into())
 }
 
-/// Has the operations look for their ids in all their tags, if that concerns any.
+/// Has the operations look for their ids in all their tags, and mark them, if any is an `ATOMIC` under an id.
 fn seeking_ids(mut ops: Vec<Op>) -> Vec<Op> {
-    ops.extend(ops.iter().any(reordered::concerns).then_some(Op::IdsInAllTags));
+    ops.extend(ops.iter().any(reordered::has_steps).then_some(Op::IdsInAllTags));
     ops
 }
 

@@ -7,7 +7,7 @@ use countersign_feeder::{Cut, Event, Feeder};
 use countersign_roles::share;
 use countersign_types::disk::Space;
 use countersign_types::feed::{Gap, Record};
-use countersign_types::{Bytes, ProcessId};
+use countersign_types::{Bytes, Charter, Feature, ProcessId};
 
 use crate::checks::{Feed, Keepers};
 use crate::process::Program;
@@ -30,6 +30,14 @@ pub struct Archive {
     pub keepers: Keepers,
     /// The values that operators have signed for disputed rows.
     pub rulings: Vec<(Space, Bytes, Option<Bytes>)>,
+}
+
+impl Archive {
+    pub fn under(genesis: &Charter) -> Self {
+        let mut archive = Self::default();
+        archive.checks.began_unsigned = !genesis.has(Feature::IdsInAllTags);
+        archive
+    }
 }
 
 impl World<'_> {

@@ -134,6 +134,7 @@ impl<'a> World<'a> {
             processes: members.map(|(id, m)| Process::new(id, m.role, scenario.checkpoint_bytes)).collect(),
             log: Log::new(&scenario.genesis),
             workload: Workload::new(&scenario.with_role(Role::Router)),
+            archive: Archive::under(&scenario.genesis.charter),
             scenario,
             random,
             mode,
@@ -147,7 +148,6 @@ impl<'a> World<'a> {
             ranges: Ranges::default(),
             soundness: Soundness::default(),
             transfers: Transfers::default(),
-            archive: Archive::default(),
             tally: Tally::default(),
             turns: None,
         }

@@ -18,6 +18,7 @@ pub enum Feature {
     SeventhSettings,
 
     /// Transactions have [`Op::IdsInAllTags`](crate::command::Op::IdsInAllTags), and leaders abort one that lacks it.
+    /// They also log [`Decision::RunAndMarkSteps`](crate::wire::write::Decision::RunAndMarkSteps).
     IdsInAllTags,
 
     /// A node's notebook may have lines for the node itself, which say how far a copy has spoken ahead of its disk.

@@ -119,6 +119,9 @@ pub enum Decision {
     /// A reader's key has sealed it, so only its command counts. That may run twice, and the range keeps no session for it.
     /// Its stamp follows the start of this beat, unless the seal names an earlier one.
     ForReader(Beat),
+    /// As `Run`, for a command within one tag. The id of each `ATOMIC` in it says that it was, so that it is never taken for
+    /// another order of one across tags. Only under [`Feature::IdsInAllTags`](crate::Feature::IdsInAllTags).
+    RunAndMarkSteps,
 }
 
 /// Stands for a copy's result. The leader's is in the entry, and a follower gives a confirmation only if its own is equal.

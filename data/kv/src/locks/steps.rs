@@ -180,7 +180,7 @@ fn decide_each(home: &Bytes, each: &[Decide], clock: Clock, draft: &mut Draft) -
 pub fn shares(home: &[u8], ops: &[Op], mut rows: Vec<Effect>) -> Vec<Share> {
     rows.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
     // The time only dates ids, and `Finish` dates those again.
-    let (clock, mut changes) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0 }, Vec::new());
+    let (clock, mut changes) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false }, Vec::new());
     execute_all(ops, clock, &mut Given(&rows), &mut changes).expect("the rows are in memory");
     changes.retain(|it| *tag_of(it.space, &it.key) != *home);
     by_tag(changes)

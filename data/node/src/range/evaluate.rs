@@ -81,7 +81,8 @@ pub fn on_newest<T>(
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
 /// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    let (clock, effects) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0 }, &mut Vec::new());
+    let (clock, effects) =
+        (Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false }, &mut Vec::new());
     // A command that stops early now may go further then, as when its id has expired or a lock has gone.
     let mut read_bytes = 0;
     for (space, key) in named_rows(it) {

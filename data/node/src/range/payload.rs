@@ -76,6 +76,8 @@ impl Payload {
             _ if meaning == Meaning::FIRST => (None, sealed.stamp),
             _ => (None, Some(stamps::routers(sealed.stamp))),
         };
+        let marks_steps =
+            decision == Decision::RunAndMarkSteps && kv::reordered::has_steps_in_one_tag(&sealed.command);
         let job = match (decision, sealed.command) {
             (Decision::Abort, command) => Job::Abort(command),
             (Decision::Piece(piece), Command::Purge { span }) => {
@@ -89,7 +91,7 @@ impl Payload {
             }
             (_, command) => Job::Write(command),
         };
-        let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0 };
+        let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0, marks_steps };
         let work = Work {
             job,
             ticket,
@@ -135,7 +137,7 @@ impl Work {
             Job::Read(_, fingerprint, _) => read_claim(fingerprint),
             _ => claim(job.command(), reply, &written.effects),
         };
-        let clock = Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0 };
+        let clock = Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0, marks_steps: false };
         let Seal { sender, charter, former, .. } = seal;
         let stamp = matches!(job, Job::OpenBy(_)).then(Stamp::default);
         let stated = Some((written, seal).into());

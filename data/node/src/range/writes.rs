@@ -275,7 +275,10 @@ impl Writes {
         // A heavy write cannot be divided, so it takes what it needs and its turn has room for no other.
         let work_max =
             if call.class == Class::Light { env.budgets.step_work(Class::Light) } else { usize::MAX };
-        let (clock, bounds, mut effects) = (clock::now(copy, env), &copy.latest().span, out.spare.take());
+        let marks_steps = env.chain.charter().has(Feature::IdsInAllTags)
+            && kv::reordered::has_steps_in_one_tag(&call.command);
+        let clock = kv::Clock { marks_steps, ..clock::now(copy, env) };
+        let (bounds, mut effects) = (&copy.latest().span, out.spare.take());
         let (limits, mut records) =
             ((call.class, work_max, call.is_fetched), stamps::blank(&call.command, env));
         let reply = match evaluate::on_newest(&copy.ahead, store, limits, env, |newest| {
@@ -309,6 +312,7 @@ impl Writes {
             out.stats.writes += u64::from(!call.cancels());
             let decision = match call.stamp.filter(|_| call.is_readers) {
                 Some(stamp) => Decision::ForReader(stamp.beat),
+                None if marks_steps => Decision::RunAndMarkSteps,
                 None => Decision::Run,
             };
             self.log_write(copy, call, (decision, reply, effects, records), env, out);

@@ -18,7 +18,9 @@ pub(crate) enum State {
     /// It stays while it is in flight: a batch may have to be divided, or a read repeated.
     Command(EncodedCommand),
     /// A large write that travels alone does not stay.
-    Sent { may_bring_only_copy: bool },
+    Sent {
+        may_bring_only_copy: bool,
+    },
     /// It keeps a place in one lane for the command [across tags](super::across) that lies this far before it.
     Seat(u16),
     Settled(Outcome),

@@ -29,6 +29,7 @@ pub(super) fn destroy_what_they_read<'a>(commands: impl IntoIterator<Item = &'a 
             _ => matches!(op, Op::Get { .. } | Op::GetMany { .. }),
         };
         read.extend(op.keys().filter(|_| gives_values));
-        changes(op).any(|(key, change)| matches!(change, Some(Change::Set | Change::Delete)) && read.contains(key))
+        changes(op)
+            .any(|(key, change)| matches!(change, Some(Change::Set | Change::Delete)) && read.contains(key))
     })
 }

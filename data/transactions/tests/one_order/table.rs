@@ -7,7 +7,7 @@ use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
 
-pub const CLOCK: Clock = Clock { now_ms: 5, once_ms: 1_000, slack_ms: 0 };
+pub const CLOCK: Clock = Clock { now_ms: 5, once_ms: 1_000, slack_ms: 0, marks_steps: true };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Table(pub BTreeMap<(Space, Bytes), Bytes>);

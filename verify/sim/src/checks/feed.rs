@@ -54,6 +54,8 @@ struct Attempt {
 
 #[derive(Default)]
 pub struct Feed {
+    // UNTIL-SIGNED: the ids of such a cluster may have plain fingerprints.
+    pub began_unsigned: bool,
     events: usize,
     /// By client, each with its place among the attempts.
     under_way: BTreeMap<usize, (Command, Peer, Option<usize>)>,
@@ -217,8 +219,8 @@ impl Feed {
                 Rows::from_iter(named.filter_map(|row| Some((row.clone(), self.rows.get(&row)?.clone()))));
             let row = |((space, key), value)| Effect { space, key, value: Some(value) };
             let given = Vec::from_iter(before.clone().into_iter().map(row));
-            let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0 };
-            // Its id's fingerprint depends on the rules that its router went by.
+            let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false };
+            // Its id's fingerprint depends on the rules that it ran under.
             let ops = [sent.op.clone(), Op::IdsInAllTags];
             let [(reply, earlier), (_, expected)] = [&ops[..1], &ops].map(|ops| {
                 let (mut effects, mut rows) = (Vec::new(), before.clone());
@@ -233,7 +235,7 @@ impl Feed {
             let mut found = before;
             record.changes.iter().try_for_each(|change| replay(change, &mut found))?;
             ensure!(
-                found == expected || found == earlier || !is_sure,
+                found == expected || (found == earlier && self.began_unsigned) || !is_sure,
                 "after the records before it, its command leaves {expected:?}"
             );
         }

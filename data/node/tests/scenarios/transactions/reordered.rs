@@ -44,7 +44,6 @@ fn steps_in_any_other_order_are_refused_and_the_bank_keeps_no_id() {
     for order in [[0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
         assert_eq!(cluster.ask(1, in_order(order)), REUSED, "{order:?}");
     }
-    assert_eq!(cluster.ask(1, once("1", [add(BOB, 7), add(ALICE, -8), add(BANK, 1)])), REUSED);
     assert_eq!(cluster.ask(1, in_order([0, 1, 2])), balances([97]));
     await_no_locks(&mut cluster);
     assert_balances(&mut cluster, [97, 102]);
@@ -92,6 +91,23 @@ fn the_same_id_from_another_payer_is_another_payment() {
     assert_eq!(cluster.ask(0, once("1", [add(ALICE, -30), add(BANK, 30)])), balances([]));
     assert_eq!(cluster.ask(0, once("1", [add(BOB, -5), add(ALICE, 5)])), balances([]));
     assert_balances(&mut cluster, [75, 131]);
+
+    // Two pay each other the same sum, with the same keys.
+    assert_eq!(cluster.ask(0, once("2", [add(ALICE, -3), add(BANK, 3)])), balances([]));
+    assert_eq!(cluster.ask(0, once("2", [add(BANK, -3), add(ALICE, 3)])), balances([]));
+
+    // The payee has used the id within his own tag: alone, in a transaction, and in one across tags.
+    let own = |id| once(id, [add(BOB, -1), add("{bob}savings", 1)]);
+    let beside =
+        |id, key| Command::transaction(Vec::new(), [own(id).ops(), &[Op::Get { key: bytes(key) }]].concat());
+    for (id, command) in [("3", own("3")), ("4", beside("4", BOB)), ("5", beside("5", BANK))] {
+        (0..2).for_each(|_| _ = cluster.ask(0, command.clone()).unwrap());
+        assert_eq!(cluster.ask(1, own(id)), balances([]));
+        assert_eq!(cluster.ask(0, once(id, [add(ALICE, -1), add(BOB, 1)])), balances([]), "{id}");
+    }
+    assert_eq!(cluster.ask(0, once("6", [adjust("{bob}savings", 0)])), balances([3]));
+    assert_balances(&mut cluster, [72, 131]);
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.details);
 }
 
 #[test]
@@ -122,6 +138,15 @@ fn before_the_signing_a_payment_has_only_steps_that_the_last_release_takes() {
     });
     assert_eq!(cluster.ask(0, swapped("1")), balances([130, 70]));
     assert_eq!(cluster.lost.len(), 0);
+
+    // That release would not know a marked id for its write's.
+    let within = once("2", [add(ALICE, 1)]);
+    assert_eq!(cluster.ask(0, within.clone()), balances([]));
+    let Some(Op::Recall(plain)) = countersign_kv::once::recall(&within.ops()[0]) else { unreachable!() };
+    cluster.voters().into_iter().for_each(|node| checkpoint(&mut cluster, node));
+    let ids = cluster.disk(cluster.voters()[0]).contents(Space::Once);
+    let kept = countersign_kv::once::Kept::decode(&ids[&countersign_kv::once::key(ALICE.as_bytes(), b"2")]);
+    assert_eq!(kept.unwrap().fingerprint, plain.fingerprint);
 }
 
 #[test]
