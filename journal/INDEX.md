@@ -69,7 +69,7 @@
 - [A router with more clients than descriptors](decisions/full-routers.md). Descriptors that clients cannot take.
 - [Guards that outlast a reload, an expiry and a user's ingenuity](decisions/guards-that-hold.md). Reloads, expired ids and write-once users.
 - [A router of identical threads](decisions/identical-threads.md). No request changes threads, and a lane keeps reads out of its writes.
-- [An id that holds in any order of steps](decisions/ids-in-any-order.md). An `ATOMIC` looks for its id in all its tags, in the steps that those get anyway, and still stores it in one. A hash of its keys tells a repeat from another payer's payment.
+- [An id that holds in any order of steps](decisions/ids-in-any-order.md). An `ATOMIC` looks for its id in all its tags, in the steps that those get anyway, and still stores it in one. A hash of its steps tells a repeat from another payer's payment.
 - [Large requests beside small ones](decisions/large-requests.md). Two large values in flight, and rests between slow writes.
 - [Making the safe way to move money the easy way](decisions/ledger-commands.md). `ONCE` and `ADJUST`.
 - [Commands that outlast their time](decisions/long-commands.md). An error that says where to go on, and no estimate in place of a count.
@@ -441,6 +441,7 @@
 - [Followers that lacked a router's new key got an honest leader reported](bugs/clients/lagging-followers-blame-leader.md)
 - [A write at the end of a deep pipeline made go-redis resend it](bugs/clients/last-write-makes-go-redis-resend.md)
 - [A transaction's late large reply made redis-py with asyncio resend it](bugs/clients/late-exec-reply-makes-asyncio-resend.md)
+- [A late GETDEL lost its values](bugs/clients/late-getdel-loses-values.md). The cure for a late `EXEC` dropped replies that were the only copy of what they held. No release had it.
 - [Late refusals and small replies made go-redis resend writes](bugs/clients/late-replies-make-go-redis-resend.md)
 - [A late large reply made redis-py with asyncio resend a write](bugs/clients/late-reply-makes-asyncio-resend.md)
 - [The example ledger made a debit whose credit it could never post](bugs/clients/ledger-long-id-strands-credit.md)

@@ -1,8 +1,8 @@
 """With --log-writes each key that may change is logged before it is sent, and a sound log gives no NOLOG.
 
-Trigger: a DEL of over 256 keys across tags starts while its connection has 1,024 unanswered commands or parts.
-Got: only its first 256 keys are logged. Alone it then waits 3.75 s and gets NOLOG. With another command of over
-256 keys behind it, it runs, and the rest of its keys are deleted with no line in the log.
+Trigger: a pipeline of DELs that each have over 256 keys across tags.
+Got: only the first 256 keys of one were logged. Alone it then waited 3.75 s and got NOLOG. With another command of over
+256 keys behind it, it ran, and the rest of its keys were deleted with no line in the log.
 CONTROL=1 sends the same commands, but waits for each one's reply.
 """
 

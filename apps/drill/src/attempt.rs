@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use countersign_chain::check_notice;
-use countersign_testkit::stood_still_since;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Millis, ProcessId};
@@ -78,7 +77,7 @@ impl Rig<'_> {
         let Some(alert) = self.alerts()?.into_iter().find(is_new) else {
             return self.idle(ALERTS_EVERY).map(|()| None);
         };
-        let stood_still_ms = millis(stood_still_since(watch.since));
+        let stood_still_ms = millis(self.stood_still_since(watch.since));
         let after_ms = millis(watch.since.elapsed());
         let evidence = check_notice(self.view.ledger.lineage(), &alert.evidence).ok();
         let Alert { kind, culprit, detail, .. } = alert;

@@ -34,7 +34,7 @@ pub struct Attempt {
 #[derive(Serialize)]
 pub struct Reported {
     pub after_ms: Millis,
-    /// The part of that in which the machine had no core or no disk for anyone. It does not make a report late.
+    /// Up to 2 s of that, in which a local cluster's machine had no core or no disk for anyone. It does not make a report late.
     pub stood_still_ms: Millis,
     pub kind: Kind,
     pub culprit: Option<String>,

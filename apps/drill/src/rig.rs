@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use countersign_chain::Replayed;
 use countersign_credentials::CharterFile;
 use countersign_rules::{Event, Map};
+use countersign_testkit::Lacking;
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::order::{Cause, DatedStatements, Order, Statement, Statements, Task};
 use countersign_types::status::{NodeState, Status};
@@ -215,6 +217,19 @@ impl Rig<'_> {
         acted
     }
 
+    /// For how long this machine has stood still, up to 2 s. That is no excuse for a cluster on other machines.
+    pub fn stood_still_since(&self, start: Instant) -> Duration {
+        let is_here = |address: &str| address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+        match self.charter().members.iter().all(|it| it.address.is_empty() || is_here(&it.address)) {
+            true => Lacking::CoresOrDisk.stood_still_since(start),
+            false => Duration::ZERO,
+        }
+    }
+
+    pub fn ran_since(&self, start: Instant) -> Duration {
+        start.elapsed().saturating_sub(self.stood_still_since(start))
+    }
+
     /// Waits at most `time` for `find` to find something.
     pub fn within<T>(
         &mut self,
@@ -225,7 +240,7 @@ impl Rig<'_> {
         loop {
             self.turn()?;
             let found = find(self)?;
-            if found.is_some() || countersign_testkit::ran_since(start) >= time {
+            if found.is_some() || self.ran_since(start) >= time {
                 return Ok(found);
             }
         }

@@ -59,6 +59,7 @@ pub fn run(args: &Args) {
         pipeline: 1,
         rest,
         write_share: 1.0,
+        ..LoadSpec::default()
     };
     let growth = Load::start(&rig.cluster, growth);
     let faults = if args.faults.is_empty() { Fault::value_variants() } else { &args.faults };

@@ -33,7 +33,7 @@ pub use load::{Counts, Load, LoadSpec, spread_key};
 pub use process::Group;
 pub use programs::program;
 pub use reservation::Reservation;
-pub use standstills::{ran_since, stood_still_since, watch_for_standstills};
+pub use standstills::{Lacking, ran_since, watch_for_standstills};
 
 /// How long a test waits for something that must happen. It marks a hang, and is no speed target.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -10,7 +10,7 @@ use countersign_history::{ABSENT, Outcome, Read, Register, Write};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::{Client, Cluster, PATIENCE, Reply, Routers, eventually, ran_since, stood_still_since};
+use crate::{Client, Cluster, Lacking, PATIENCE, Reply, Routers, eventually};
 
 /// This many keys get a fifth of all operations, so that operations on one key overlap.
 const HOT_KEYS: usize = 4;
@@ -21,8 +21,6 @@ const PORCUPINE_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PROBLEMS_KEPT: usize = 20;
 /// A router gives up on a request after 4 s. With this much of that lost, it had less than a failover may take.
 const FATAL_STANDSTILL: Duration = Duration::from_secs(2);
-/// Processes that wake from such a standstill may refuse the first requests after it. It counts if it fell in this time before one.
-const AFTERMATH: Duration = Duration::from_secs(4);
 
 /// The `index`th of `count` keys that lie evenly over the ranges that `dev` starts with.
 pub fn spread_key(index: usize, count: usize, name: &str) -> String {
@@ -42,12 +40,23 @@ pub struct LoadSpec {
     /// A client's rest between pipelines.
     pub rest: Duration,
     pub write_share: f64,
+    /// Which standstills of the machine are not held against the cluster.
+    pub excused: Lacking,
 }
 
 impl Default for LoadSpec {
     fn default() -> Self {
         let rest = Duration::from_millis(10);
-        Self { name: "load", keys: 2000, value_bytes: 100, clients: 8, pipeline: 8, rest, write_share: 0.4 }
+        Self {
+            name: "load",
+            keys: 2000,
+            value_bytes: 100,
+            clients: 8,
+            pipeline: 8,
+            rest,
+            write_share: 0.4,
+            excused: Lacking::CoresOrDisk,
+        }
     }
 }
 
@@ -61,7 +70,7 @@ pub struct Counts {
     pub refused: u64,
     /// Writes that may have happened.
     pub unknown: u64,
-    /// Of those two, the ones during or just before which the machine itself stood still for half of a request's time.
+    /// Of those two, the ones during which the machine itself stood still for half of a request's time.
     pub starved: u64,
     /// The longest wait for a reply, without the time that the machine stood still.
     pub slowest: Duration,
@@ -284,7 +293,7 @@ impl Shared {
             }
         }
         let mut counts = lock(&self.counts);
-        counts.slowest = counts.slowest.max(ran_since(sent));
+        counts.slowest = counts.slowest.max(self.spec.excused.ran_since(sent));
         failed
     }
 
@@ -349,7 +358,7 @@ impl Shared {
 
     fn after_failure(&self, sent: Instant) -> MutexGuard<'_, Counts> {
         let mut counts = lock(&self.counts);
-        counts.starved += u64::from(stood_still_since(sent - AFTERMATH) >= FATAL_STANDSTILL);
+        counts.starved += u64::from(self.spec.excused.stood_still_since(sent) >= FATAL_STANDSTILL);
         counts
     }
 

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const SLEEP: Duration = Duration::from_millis(50);
 /// Only what a lap takes beyond this is a standstill. A machine that is merely busy needs less.
 const LAP: Duration = Duration::from_millis(250);
+/// A cluster can cause a standstill itself. No bound is shorter than this, so none is ever more than doubled.
+const MOST_EXCUSED: Duration = Duration::from_secs(2);
 
 struct Laps {
     /// When the present one should have ended.
@@ -28,25 +30,48 @@ impl Laps {
     /// The present lap counts too, since its thread may be the last to wake.
     fn still_between(&self, start: Instant, now: Instant) -> Duration {
         let spans = self.late.iter().copied().chain([(self.due, now)]);
-        spans.rev().take_while(|&(_, end)| end > start).map(|(due, end)| end - due.max(start)).sum()
+        let late = spans.rev().take_while(|&(_, end)| end > start).map(|(due, end)| end - due.max(start));
+        MOST_EXCUSED.min(late.sum())
     }
 }
 
-static LAPS: LazyLock<Mutex<Laps>> = LazyLock::new(|| {
-    thread::spawn(|| {
-        let file = tempfile::tempfile().ok();
-        loop {
-            thread::sleep(SLEEP);
-            // A disk that fails excuses nothing.
-            _ = file.as_ref().map(|file| file.write_at(&[0], 0).and_then(|_| file.sync_data()));
-            laps().end(Instant::now());
-        }
-    });
-    Mutex::new(Laps { due: Instant::now() + LAP, late: Vec::new() })
+/// What the machine must lack to count as standing still.
+#[derive(Clone, Copy, Debug)]
+pub enum Lacking {
+    /// For a test of whether a cluster chokes its own disk.
+    Cores,
+    CoresOrDisk,
+}
+
+static LAPS: LazyLock<[Mutex<Laps>; 2]> = LazyLock::new(|| {
+    [(Lacking::Cores, None), (Lacking::CoresOrDisk, tempfile::tempfile().ok())].map(|(lacking, file)| {
+        thread::spawn(move || {
+            loop {
+                thread::sleep(SLEEP);
+                // A disk that fails excuses nothing.
+                _ = file.as_ref().map(|file| file.write_at(&[0], 0).and_then(|_| file.sync_data()));
+                lacking.laps().end(Instant::now());
+            }
+        });
+        Mutex::new(Laps { due: Instant::now() + LAP, late: Vec::new() })
+    })
 });
 
-fn laps() -> MutexGuard<'static, Laps> {
-    LAPS.lock().expect("nothing panics while it is held")
+impl Lacking {
+    fn laps(self) -> MutexGuard<'static, Laps> {
+        LAPS[self as usize].lock().expect("nothing panics while it is held")
+    }
+
+    /// How long the machine has stood still since then, up to 2 s.
+    pub fn stood_still_since(self, start: Instant) -> Duration {
+        self.laps().still_between(start, Instant::now())
+    }
+
+    /// The time since then, less that.
+    pub fn ran_since(self, start: Instant) -> Duration {
+        let (laps, now) = (self.laps(), Instant::now());
+        (now - start).saturating_sub(laps.still_between(start, now))
+    }
 }
 
 /// No standstill is known from before the first call. Starting a cluster or a load calls this.
@@ -54,15 +79,9 @@ pub fn watch_for_standstills() {
     LazyLock::force(&LAPS);
 }
 
-/// How long the machine has stood still since then.
-pub fn stood_still_since(start: Instant) -> Duration {
-    laps().still_between(start, Instant::now())
-}
-
-/// How long it has run since then.
+/// The time since then, less up to 2 s in which the machine had no core or no disk.
 pub fn ran_since(start: Instant) -> Duration {
-    let (laps, now) = (laps(), Instant::now());
-    (now - start).saturating_sub(laps.still_between(start, now))
+    Lacking::CoresOrDisk.ran_since(start)
 }
 
 #[cfg(test)]
@@ -78,5 +97,6 @@ mod tests {
         let still_ms = |start, now| laps.still_between(at(start), at(now)).as_millis();
         assert_eq!([0, 1_200, 1_500].map(|start| still_ms(start, 1_850)), [1_000, 300, 0]);
         assert_eq!([0, 1_900].map(|start| still_ms(start, 2_000)), [1_150, 100]);
+        assert_eq!(still_ms(0, 9_000), 2_000);
     }
 }

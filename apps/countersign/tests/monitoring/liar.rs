@@ -12,7 +12,7 @@ use countersign_chain::Ledger;
 use countersign_chain::limits::PART_BYTES;
 use countersign_credentials::{CharterFile, Credentials, generate_key, load_key, save_key};
 use countersign_net::Network;
-use countersign_testkit::{Cluster, Spec, eventually};
+use countersign_testkit::{Cluster, Spec, eventually, ran_since};
 use countersign_types::block::{
     Certificate, CertifiedBlock, CertifiedHeader, Checkpoint, Head, Phase, Succession, Vote,
 };
@@ -241,8 +241,10 @@ fn a_slow_approver_holds_up_no_command_and_is_named() {
     let (told, _liar) = (story.told.clone(), Liar::start(&cluster, story));
 
     // At the liar's pace the map would take 32 of its answers, and the audit 8.
+    let began = Instant::now();
     cluster.ask::<Value>(&["draft", "acknowledge"]).unwrap();
     let audit = cluster.run(&["audit"]);
+    assert!(ran_since(began) < 6 * delay, "it took {:?}", began.elapsed());
     assert!(told.load(Ordering::Relaxed) < 6, "they waited for {told:?} of its answers");
     assert!(
         audit.status.success() && String::from_utf8_lossy(&audit.stderr).contains("a1 is too slow"),

@@ -76,7 +76,7 @@ fn flood(
     };
     let (mut taken, mut taken_at, mut pause) = (0, Instant::now(), Duration::ZERO);
     let overran = rig.within(rig.options.patience, |rig| {
-        pause = pause.max(countersign_testkit::ran_since(taken_at));
+        pause = pause.max(rig.ran_since(taken_at));
         let blocks = wasted_since(rig, first).count();
         if blocks > taken {
             (taken, taken_at) = (blocks, Instant::now());

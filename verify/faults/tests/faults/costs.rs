@@ -20,6 +20,7 @@ const EACH_KEY_FOR: Duration = Duration::from_secs(3);
 /// A virtual machine counts its host's stalls as a thread's work, so a stray long turn proves nothing here. The scenario
 /// `no_message_makes_a_long_turn` allows none, and this catches what only links can add.
 const STRAY_LONG_TURNS: usize = 2;
+const STRAY_TURN_MS: u64 = 250;
 
 /// It hears only which start of its node is on record.
 struct Deaf(Arc<Charter>, Option<StartId>);
@@ -65,6 +66,13 @@ fn misuse(rig: &Rig, name: &str, victims: &[String]) {
     }
 }
 
+fn work_ms(line: &str) -> u64 {
+    let (_, rest) = line.split_once("work_ms").expect("a long turn's line has its length");
+    rest.split(|it: char| !it.is_ascii_digit())
+        .find_map(|digits| digits.parse().ok())
+        .expect("it is a number")
+}
+
 #[test]
 fn no_key_makes_a_long_turn_or_takes_a_process_past_its_memory() {
     let memory = arguments(&format!("--memory {NODE_MEMORY_BYTES}"));
@@ -80,7 +88,9 @@ fn no_key_makes_a_long_turn_or_takes_a_process_past_its_memory() {
             let log = std::fs::read_to_string(log).unwrap();
             let long =
                 Vec::from_iter(log.lines().filter(|it| it.contains("a turn of the event loop took long")));
-            assert!(long.len() <= STRAY_LONG_TURNS, "{name} held {victim} up: {long:#?}");
+            let are_stray =
+                long.len() <= STRAY_LONG_TURNS && long.iter().all(|it| work_ms(it) < STRAY_TURN_MS);
+            assert!(are_stray, "{name} held {victim} up: {long:#?}");
         }
         countersign_testkit::eventually("the key is accused", || {
             let alerts = rig.cluster.alerts();

@@ -29,6 +29,7 @@ fn quietly_and_amid_changes(fault: Fault) {
         rest,
         write_share: 1.0,
         pipeline: 8,
+        ..LoadSpec::default()
     };
     let growth = Load::start(&rig.cluster, growth);
     rig.inject(Fault::Kill, &victims);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, slice, thread};
 
 use countersign_faults::{Fault, Rig};
-use countersign_testkit::{Cluster, LoadSpec, Reply, Spec, ran_since, spread_key};
+use countersign_testkit::{Cluster, Lacking, LoadSpec, Reply, Spec, spread_key};
 
 use crate::alterations::{KEY, SMALL_RANGES, alerts_of, await_alert, voters, voters_in, write_filler};
 use crate::arguments;
@@ -85,7 +85,7 @@ fn assert_serves(cluster: &Cluster, name: &str) {
         client.queue(&["GET", &balance]);
         let replies = [(); 4].map(|()| client.receive().expect("the router answers"));
         assert_eq!(replies, [Reply::Nil, Reply::Integer(7), Reply::ok(), Reply::bulk("7")], "at {key}");
-        ran_since(began)
+        Lacking::Cores.ran_since(began)
     };
     let slowest = thread::scope(|scope| {
         let probes = Vec::from_iter((0..PARTS).map(|part| scope.spawn(move || probe(part))));
@@ -99,7 +99,7 @@ fn assert_serves(cluster: &Cluster, name: &str) {
 fn lose_a_node_after_a_repair(range_mebibytes: usize) {
     let arguments = arguments("--range-bytes=1GiB --range-ops-per-s=10000000");
     let spec = Spec { nodes: 5, racks: 5, ranges: 4, arguments, ..Spec::default() };
-    let mut rig = Rig::start(spec, LoadSpec::default(), 1);
+    let mut rig = Rig::start(spec, LoadSpec { excused: Lacking::Cores, ..LoadSpec::default() }, 1);
     fill(&rig.cluster, Bulk::Spread(4 * range_mebibytes));
     rig.wait_until_healthy();
     // The two that stay were the sources of the new copy.
