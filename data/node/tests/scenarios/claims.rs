@@ -162,7 +162,6 @@ fn never_do_both_ends_of_a_cut_go_on_whichever_approvers_each_misses() {
         cut_with_approvers(&mut cluster, ends, [&[1], &[0], &[0, 1, 2, 3]]);
         cluster.run(2_000);
         assert!(!do_both_go_on(&cluster, ends));
-        cut_with_approvers(&mut cluster, ends, [&[], &[], &[]]);
         assert_serves_within(&mut cluster, 3_000);
     }
 }

@@ -111,7 +111,7 @@ fn three_voters_keep_one_history_however_many_fail_beside_the_liar() {
 #[test]
 fn so_they_do_if_deposits_leave_as_soon_as_their_entries_are_synced() {
     let first = EAGER_SEEDS + TOGETHER_SEEDS;
-    for (cast, count) in [(Cast::Three, 5_000), (Cast::Move, 2_000)] {
+    for (cast, count) in [(Cast::Three, 5_000), (Cast::Five, 1_000), (Cast::Move, 2_000)] {
         assert!(run(cast, first..first + count).len() as u64 <= count / 100);
     }
 }
