@@ -298,6 +298,7 @@
 - [New seeds with payments](measurements/seeds-with-payments.md). 2,110 new seeds of a planned 20,000. None lost a write or gave a wrong answer, and two took a needless image.
 - [Each change to the write path, by itself](measurements/switches-drawn-by-the-clock.md). Separate runs differ by 20%, which hid every change. Switches that flip every 50 ms inside one run show them to within a few percent.
 - [The targets since `5afc9e75`](measurements/targets-after-format-5.md). The features were built. Nearly every target for speed and scale was missed, and mixed traffic is slower than in `5afc9e75`.
+- [Tests made strict again](measurements/tests-made-strict-again.md). Some tests were loosened when cells, streams and deposits came. With their old demands back, five fail, and are kept as known issues.
 - [The guide waited for a waiver that was not needed](measurements/the-guide-waited-for-a-waiver.md). The test of the operator's guide hung now and then. Its staged outage killed a node that could be empty, and an empty node does not count towards the limit on deaths.
 - [The last build, against `5afc9e75`](measurements/the-last-build.md). On aged data it serves 1.3 to 2 times as much as the release, and on data in memory 0.7 to 0.9. Both builds failed some requests under minutes of payments at peak.
 - [The last build's long checks](measurements/the-last-long-checks.md). Someone who wrote none of the code ran a soak, the rolling upgrade, three installations and the fixed bugs' long scripts. Nothing was lost, and no answer was wrong. Five scripts failed on an overloaded machine, and held when they were run again.

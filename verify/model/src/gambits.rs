@@ -237,10 +237,25 @@ mod tests {
         (1..=4).into_par_iter().map(gain).sum::<f64>() / 4.0
     }
 
+    fn assert_little_gain(rules: u32, greed: Greed) {
+        let mean = gain(rules, greed);
+        assert!(mean < 2.6, "{mean} times chance");
+    }
+
     #[test]
     fn a_coordinator_gains_no_more_from_merges_than_the_windows_allow() {
-        let mean = gain(SIZE.rules, Greed::Absent);
-        assert!(mean < 2.6, "{mean} times chance");
+        [SIZE.rules, 7].into_iter().for_each(|rules| assert_little_gain(rules, Greed::Absent));
+    }
+
+    #[test]
+    fn lying_majorities_gain_no_more_from_merges_than_the_windows_allow() {
+        assert_little_gain(7, Greed::Keeps);
+    }
+
+    #[test]
+    #[should_panic(expected = "times chance")]
+    fn known_issue_nor_do_those_that_take_part_in_no_merge() {
+        assert_little_gain(7, Greed::Abstains);
     }
 
     /// A majority keeps what it has, and each draw is one more throw for it. That much no rule can take away.

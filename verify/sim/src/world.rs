@@ -332,7 +332,7 @@ impl<'a> World<'a> {
             && let Message::Replica(ReplicaMessage::Piece(piece)) = &**message
             && let Some(summary) = &piece.summary
         {
-            self.note_first_piece(id, piece.range, (piece.nonce, summary.applied.index));
+            self.note_first_piece(id, piece, summary.applied.index);
         }
         let members = &self.scenario.genesis.charter.members;
         let role = |id: ProcessId| members[usize::from(id.0)].role;

@@ -161,6 +161,14 @@ fn no_write_is_lost_with_a_disk_that_has_a_proof_beside_a_leader_that_died_befor
     assert!(run_all(Mode::Proofs, 0..30).count("storms that outrun a leader") > 30);
 }
 
+/// A stream counts as an image only once it has ended, so no seed fails for one that is given up.
+#[test]
+#[should_panic(expected = "a repair took a second stream")]
+fn known_issue_no_stream_is_thrown_away_in_a_calm() {
+    let total = run_all(Mode::Proofs, 0..16);
+    assert_eq!(total.count("streams thrown away in a calm"), 0, "a repair took a second stream");
+}
+
 #[test]
 fn no_garbled_message_makes_a_process_panic() {
     let total = run_all(Mode::Fuzz, 0..20);

@@ -53,11 +53,20 @@ fn merge(log: &mut Testbed, lower: RangeId, upper: RangeId) {
     assert!(log.map.is_merged(upper));
 }
 
-/// A cluster with room under its caps, and a child of the first range, which may return to it without a draw.
-fn with_child() -> (Testbed, RangeId) {
-    let mut log = under(RulesVersion::V6, 24, 8, 240);
-    let child = split(&mut log, "b");
-    (log, child)
+/// Clusters with room under their caps, and a child of the first range. Only the second one's merges draw.
+fn with_child() -> [(Testbed, RangeId); 2] {
+    [under(RulesVersion::V6, 24, 8, 240), Testbed::new(24, 8, 3_600)].map(|mut log| {
+        let child = split(&mut log, "b");
+        (log, child)
+    })
+}
+
+/// The same, once the child needs no further draw to return.
+fn with_child_that_may_return() -> [(Testbed, RangeId); 2] {
+    with_child().map(|(mut log, child)| {
+        prepare(&mut log, RANGE, child);
+        (log, child)
+    })
 }
 
 fn opinion(log: &Testbed, range: RangeId, voter: usize, is_small: bool) -> Entry {
@@ -71,45 +80,51 @@ fn unpin(log: &Testbed, range: RangeId) -> Entry {
 
 #[test]
 fn the_upper_range_comes_to_the_lower_ones_nodes_and_leaves_it_its_keys() {
-    let (mut log, child) = with_child();
-    let (before, window) = (voters(&log, RANGE), log.map.window(RANGE));
-    let [freeze, absorb] = bring_together(&mut log, RANGE, child);
-    assert!(matches!((&freeze.task, &absorb.task), (Task::Freeze { .. }, Task::Absorb { .. })));
-    assert_eq!((voters(&log, child), log.map.route(Route::At(b"b"))), (before.clone(), child));
+    for (mut log, child) in with_child_that_may_return() {
+        let (before, window, ranges) = (voters(&log, RANGE), log.map.window(RANGE), log.map.range_count());
+        let [freeze, absorb] = bring_together(&mut log, RANGE, child);
+        assert!(matches!((&freeze.task, &absorb.task), (Task::Freeze { .. }, Task::Absorb { .. })));
+        assert_eq!((voters(&log, child), log.map.route(Route::At(b"b"))), (before.clone(), child));
 
-    log.close([log.done(&absorb)]);
-    assert_eq!(
-        (log.map.route(Route::At(b"b")), log.map.range_count(), log.map.merges_done()),
-        (RANGE, 240, 1)
-    );
-    assert_eq!((voters(&log, RANGE), log.map.window(RANGE)), (before, window));
-    assert_eq!((log.map.orders().len(), log.map.draw_due(), log.map.merges_open()), (0, None, 0));
+        log.close([log.done(&absorb)]);
+        assert_eq!(
+            (log.map.route(Route::At(b"b")), log.map.range_count(), log.map.merges_done()),
+            (RANGE, ranges - 1, 1)
+        );
+        assert_eq!((voters(&log, RANGE), log.map.window(RANGE)), (before, window));
+        assert_eq!((log.map.orders().len(), log.map.draw_due(), log.map.merges_open()), (0, None, 0));
+    }
 }
 
 #[test]
 fn it_takes_every_voter_of_both_ranges() {
-    let (start, child) = with_child();
-    let all: Vec<_> =
-        [child, RANGE].into_iter().flat_map(|range| (0..3).map(move |voter| (range, voter))).collect();
-    for silent in 0..=all.len() {
-        let mut log = start.clone();
-        for (_, &(range, voter)) in all.iter().enumerate().filter(|(at, _)| *at != silent) {
-            log.log(&[opinion(&log, range, voter, true)]);
+    for (start, child) in with_child() {
+        let all: Vec<_> =
+            [child, RANGE].into_iter().flat_map(|range| (0..3).map(move |voter| (range, voter))).collect();
+        for silent in 0..=all.len() {
+            let mut log = start.clone();
+            for (_, &(range, voter)) in all.iter().enumerate().filter(|(at, _)| *at != silent) {
+                log.log(&[opinion(&log, range, voter, true)]);
+            }
+            log.offer_to_merge(&[], &[child]);
+            let draws = log.map.charter().has(Feature::MergesDraw);
+            let is_agreed = silent == all.len();
+            assert_eq!(log.map.joining(child).is_some(), is_agreed && !draws);
+            assert_eq!(log.map.draw_due().is_some(), is_agreed && draws);
         }
-        log.offer_to_merge(&[], &[child]);
-        assert_eq!(log.map.joining(child).is_some(), silent == all.len());
     }
 }
 
 #[test]
 fn a_voter_changes_its_mind_only_once_in_a_rest_time() {
-    let (mut log, child) = with_child();
-    let say = |log: &mut Testbed, is_small| log.block(&[opinion(log, child, 0, is_small)]).map(drop);
-    assert_eq!(say(&mut log, false), Err(NothingNew));
-    for _ in 0..2 {
-        let answers = [true, true, false, true, false].map(|is_small| say(&mut log, is_small));
-        assert_eq!(answers, [Ok(()), Err(NothingNew), Ok(()), Err(NothingNew), Err(NothingNew)]);
-        log.wait(600_000);
+    for (mut log, child) in with_child() {
+        let say = |log: &mut Testbed, is_small| log.block(&[opinion(log, child, 0, is_small)]).map(drop);
+        assert_eq!(say(&mut log, false), Err(NothingNew));
+        for _ in 0..2 {
+            let answers = [true, true, false, true, false].map(|is_small| say(&mut log, is_small));
+            assert_eq!(answers, [Ok(()), Err(NothingNew), Ok(()), Err(NothingNew), Err(NothingNew)]);
+            log.wait(600_000);
+        }
     }
 }
 
@@ -141,18 +156,19 @@ fn nothing_merges_until_operators_sign_for_the_second_rules() {
 
 #[test]
 fn keys_join_a_window_that_never_had_them_only_by_a_draw_that_they_pay_for() {
-    let (mut log, keys) = with_child();
-    let mut drawn = 1;
-    // Each time there is a new range just below the keys.
-    for number in 0..20 {
-        let below = split(&mut log, &format!("a{number:02}"));
-        let window = log.map.window(below);
-        assert!(!pairs(&mut log, below, keys));
-        log.draw();
-        settle(&mut log);
-        drawn += u64::from(log.map.window(below) != window);
+    for (mut log, keys) in with_child() {
+        let mut drawn = 1;
+        // Each time there is a new range just below the keys.
+        for number in 0..20 {
+            let below = split(&mut log, &format!("a{number:02}"));
+            let window = log.map.window(below);
+            assert!(!pairs(&mut log, below, keys));
+            log.draw();
+            settle(&mut log);
+            drawn += u64::from(log.map.window(below) != window);
+        }
+        assert!((2..=DRAW_BURST).contains(&drawn), "{drawn} draws");
     }
-    assert!((2..=DRAW_BURST).contains(&drawn), "{drawn} draws");
 }
 
 /// The cluster's id seeds its draws, and covers the version of the rules. These sizes draw no nodes that are at a cap.
@@ -298,71 +314,83 @@ fn a_merge_wins_back_no_draw() {
 
 #[test]
 fn a_coordinator_can_neither_steer_the_upper_range_nor_move_the_lower() {
-    let (mut log, child) = with_child();
-    log.wait(600_000);
-    let to = spare(&log, RANGE);
-    let away: Vec<_> =
-        voters(&log, RANGE).into_iter().map(|from| move_of(&log, RANGE, from, to, Cause::Balance)).collect();
-    assert!(pairs(&mut log, RANGE, child));
-    // At each of its moves, the upper range is offered every node but the lower one's.
-    let mut moves = 0;
-    while log.map.order(RANGE).is_none() {
-        // The upper range's moves may fill the cap of a pair of nodes, which is checked first.
-        let refusals: Vec<_> = away.iter().map(|it| conviction(&log, Command::Move(it.clone()))).collect();
-        assert!(refusals.contains(&Merging), "{refusals:?}");
-        let (due, taken) = (due_move(&log, child), [RANGE, child].map(|it| voters(&log, it)).concat());
-        for aside in log.with_role(Role::Node).into_iter().filter(|node| !taken.contains(node)) {
-            let astray = Move { add: [aside][..].into(), ..due.clone() };
-            assert_eq!(conviction(&log, Command::Move(astray)), OutsideWindow);
+    for (mut log, child) in with_child_that_may_return() {
+        log.wait(600_000);
+        let to = spare(&log, RANGE);
+        let away: Vec<_> = voters(&log, RANGE)
+            .into_iter()
+            .map(|from| move_of(&log, RANGE, from, to, Cause::Balance))
+            .collect();
+        assert!(pairs(&mut log, RANGE, child));
+        // At each of its moves, the upper range is offered every node but the lower one's.
+        let mut moves = 0;
+        while log.map.order(RANGE).is_none() {
+            // The upper range's moves may fill the cap of a pair of nodes, which is checked first.
+            let refusals: Vec<_> =
+                away.iter().map(|it| conviction(&log, Command::Move(it.clone()))).collect();
+            assert!(refusals.contains(&Merging), "{refusals:?}");
+            let (due, taken) = (due_move(&log, child), [RANGE, child].map(|it| voters(&log, it)).concat());
+            for aside in log.with_role(Role::Node).into_iter().filter(|node| !taken.contains(node)) {
+                let astray = Move { add: [aside][..].into(), ..due.clone() };
+                assert_eq!(conviction(&log, Command::Move(astray)), OutsideWindow);
+            }
+            let order = order(&mut log, due);
+            log.close([log.done(&order)]);
+            moves += 1;
         }
-        let order = order(&mut log, due);
-        log.close([log.done(&order)]);
-        moves += 1;
+        assert!(moves > 0 && voters(&log, child) == voters(&log, RANGE));
     }
-    assert!(moves > 0 && voters(&log, child) == voters(&log, RANGE));
 }
 
 #[test]
 fn a_death_parts_the_two_and_they_rest() {
-    let (mut log, child) = with_child();
-    let (window, node) = (log.map.window(child), voters(&log, RANGE)[0]);
-    assert!(pairs(&mut log, RANGE, child));
-    log.kill(&[node]);
-    assert_eq!((log.map.joining(child), due_move(&log, RANGE).cause), (None, Cause::Repair));
-    log.revive(&[node]);
-    assert_eq!((pairs(&mut log, RANGE, child), log.map.window(child)), (false, window));
-    log.wait(600_000);
-    assert!(pairs(&mut log, RANGE, child));
+    for (mut log, child) in with_child_that_may_return() {
+        let (window, node) = (log.map.window(child), voters(&log, RANGE)[0]);
+        assert!(pairs(&mut log, RANGE, child));
+        log.kill(&[node]);
+        assert_eq!((log.map.joining(child), due_move(&log, RANGE).cause), (None, Cause::Repair));
+        log.revive(&[node]);
+        assert_eq!((pairs(&mut log, RANGE, child), log.map.window(child)), (false, window));
+        assert_eq!(log.map.draw_due(), None);
+        log.wait(600_000);
+        if log.map.charter().has(Feature::MergesDraw) {
+            prepare(&mut log, RANGE, child);
+        }
+        assert!(pairs(&mut log, RANGE, child));
+    }
 }
 
 #[test]
 fn a_range_that_has_frozen_is_let_go_only_after_the_lower_one_gave_up() {
-    let (mut log, child) = with_child();
-    let [freeze, absorb] = bring_together(&mut log, RANGE, child);
-    let (ordered, ending) = (freeze.version, Ending::Abandoned { stalled: false });
-    let voters = log.map.voters(child);
-    let thawed = Statement::Finished { range: child, ordered, version: ordered + 2, voters, ending };
-    log.close([thawed.clone()]);
-    assert_eq!(log.map.order(child), Some(&freeze));
+    for (mut log, child) in with_child_that_may_return() {
+        let [freeze, absorb] = bring_together(&mut log, RANGE, child);
+        let ranges = log.map.range_count();
+        let (ordered, ending) = (freeze.version, Ending::Abandoned { stalled: false });
+        let voters = log.map.voters(child);
+        let thawed = Statement::Finished { range: child, ordered, version: ordered + 2, voters, ending };
+        log.close([thawed.clone()]);
+        assert_eq!(log.map.order(child), Some(&freeze));
 
-    log.close([log.abandoned(&absorb, false)]);
-    log.close([thawed]);
-    assert_eq!((log.map.orders().len(), log.map.range_count()), (0, 241));
+        log.close([log.abandoned(&absorb, false)]);
+        log.close([thawed]);
+        assert_eq!((log.map.orders().len(), log.map.range_count()), (0, ranges));
+    }
 }
 
 #[test]
 fn a_rebuild_names_both_halves_of_an_open_merge() {
-    let (mut log, child) = with_child();
-    bring_together(&mut log, RANGE, child);
-    let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
-    log.kill(&[a, b]);
-    log.amend(|charter| {
-        [a, b].iter().for_each(|lost| charter.members[usize::from(lost.0)].standing = Standing::Retired)
-    });
-    let rebuild = |ranges: &[RangeId]| {
-        log.rebuild(log.map.charter(), ranges.iter().map(|&range| (range, survivor)).collect())
-    };
-    let (half, both) = (rebuild(&[child]), rebuild(&[RANGE, child]));
-    assert_eq!(rejection(&mut log, half), HalfAMerge(child));
-    log.block(&[both]).unwrap();
+    for (mut log, child) in with_child_that_may_return() {
+        bring_together(&mut log, RANGE, child);
+        let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
+        log.kill(&[a, b]);
+        log.amend(|charter| {
+            [a, b].iter().for_each(|lost| charter.members[usize::from(lost.0)].standing = Standing::Retired)
+        });
+        let rebuild = |ranges: &[RangeId]| {
+            log.rebuild(log.map.charter(), ranges.iter().map(|&range| (range, survivor)).collect())
+        };
+        let (half, both) = (rebuild(&[child]), rebuild(&[RANGE, child]));
+        assert_eq!(rejection(&mut log, half), HalfAMerge(child));
+        log.block(&[both]).unwrap();
+    }
 }

@@ -1,5 +1,6 @@
 //! A new copy takes one image of one entry, whatever befalls its pieces and their holders.
 
+use countersign_types::charter::RulesVersion;
 use countersign_types::disk::{Space, Store};
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
@@ -10,9 +11,16 @@ use crate::cluster::{Cluster, FIRST, Sent, bytes};
 use crate::images::is_piece;
 use crate::stalls::has_note;
 
-/// One or two of its rows fill a piece.
+/// Under the first, every piece is pulled. Faults in the middle of a stream are in `streams`.
+const RULES: [RulesVersion; 2] = [RulesVersion::V6, RulesVersion::NEWEST];
+
 fn with_several_pieces() -> Cluster {
-    let mut cluster = Cluster::new(4, 1);
+    with_several_pieces_under(RulesVersion::NEWEST)
+}
+
+/// One or two of its rows fill a piece.
+fn with_several_pieces_under(rules: RulesVersion) -> Cluster {
+    let mut cluster = Cluster::under(rules, 4, 1);
     (0..8).for_each(|key| cluster.set(&key.to_string(), &"x".repeat(600_000)));
     cluster
 }
@@ -65,16 +73,18 @@ fn a_large_image_enters_the_store_whole() {
 
 #[test]
 fn no_piece_is_written_before_both_voters_have_given_a_manifest() {
-    let mut cluster = with_several_pieces();
-    let ([_, late, lost], spare) = (cluster.voters(), cluster.spare());
-    cluster.lose(move |sent| (sent.from.id, sent.to) == (late, spare) && is_offer(sent));
-    cluster.crash(lost);
-    cluster.run_until("an offer was sent", |it| !it.lost.is_empty());
-    cluster.run(500);
-    assert_eq!(rows(&cluster, spare), 0);
-    cluster.heal();
-    cluster.settle();
-    assert!(cluster.copy(spare, FIRST).unwrap().checked);
+    for rules in RULES {
+        let mut cluster = with_several_pieces_under(rules);
+        let ([_, late, lost], spare) = (cluster.voters(), cluster.spare());
+        cluster.lose(move |sent| (sent.from.id, sent.to) == (late, spare) && is_offer(sent));
+        cluster.crash(lost);
+        cluster.run_until("an offer was sent", |it| !it.lost.is_empty());
+        cluster.run(500);
+        assert_eq!(rows(&cluster, spare), 0);
+        cluster.heal();
+        cluster.settle();
+        assert!(cluster.copy(spare, FIRST).unwrap().checked);
+    }
 }
 
 #[test]
@@ -96,38 +106,40 @@ fn a_row_that_is_wrong_in_a_late_piece_never_reaches_the_new_copy() {
 /// Both holders restart meanwhile, and a request that names no entry has them hold a later one for the same round.
 #[test]
 fn an_image_is_never_joined_from_the_pieces_of_two_entries() {
-    let mut cluster = with_several_pieces();
-    let ([first, second, dead], spare) = (cluster.voters(), cluster.spare());
-    cluster.crash(dead);
-    await_some_pieces(&mut cluster, spare);
-    let begun_at = cluster.copy(spare, FIRST).unwrap().imaged_at;
-    let is_open = |it: &Body| matches!(it, Body::Image(ImageNote::Hold(hold)) if hold.at.is_none());
-    let late = [first, second].map(|to| {
-        cluster.history.iter().rfind(|sent| sent.to == to && has_note(sent, is_open)).unwrap().clone()
-    });
+    for rules in RULES {
+        let mut cluster = with_several_pieces_under(rules);
+        let ([first, second, dead], spare) = (cluster.voters(), cluster.spare());
+        cluster.crash(dead);
+        await_some_pieces(&mut cluster, spare);
+        let begun_at = cluster.copy(spare, FIRST).unwrap().imaged_at;
+        let is_open = |it: &Body| matches!(it, Body::Image(ImageNote::Hold(hold)) if hold.at.is_none());
+        let late = [first, second].map(|to| {
+            cluster.history.iter().rfind(|sent| sent.to == to && has_note(sent, is_open)).unwrap().clone()
+        });
 
-    cluster.lose(move |sent| sent.touches(spare) && matches!(sent.message, Message::Replica(_)));
-    cluster.set("7", "later");
-    [first, second].into_iter().for_each(|holder| cluster.restart(holder));
-    cluster.write("8");
-    cluster.lost.clear();
-    cluster.lose(is_offer);
-    cluster.deliver_again(&late);
-    for _ in 0..400 {
-        cluster.run(20);
-        let is_joined = cluster.copy(spare, FIRST).unwrap().imaged_at == begun_at
-            && cluster.disk(spare).contents(Space::Data).contains_key(&b"8"[..]);
-        assert!(!is_joined, "its image has a row of a later entry");
+        cluster.lose(move |sent| sent.touches(spare) && matches!(sent.message, Message::Replica(_)));
+        cluster.set("7", "later");
+        [first, second].into_iter().for_each(|holder| cluster.restart(holder));
+        cluster.write("8");
+        cluster.lost.clear();
+        cluster.lose(is_offer);
+        cluster.deliver_again(&late);
+        for _ in 0..400 {
+            cluster.run(20);
+            let is_joined = cluster.copy(spare, FIRST).unwrap().imaged_at == begun_at
+                && cluster.disk(spare).contents(Space::Data).contains_key(&b"8"[..]);
+            assert!(!is_joined, "its image has a row of a later entry");
+        }
+        cluster.heal();
+        cluster.run_until("the copy moved", |it| it.voters().contains(&spare));
+        assert!(cluster.disk(spare).contents(Space::Data) == cluster.disk(first).contents(Space::Data));
     }
-    cluster.heal();
-    cluster.run_until("the copy moved", |it| it.voters().contains(&spare));
-    assert!(cluster.disk(spare).contents(Space::Data) == cluster.disk(first).contents(Space::Data));
 }
 
 /// The third voter is dead, and each of the others in turn has `trouble` while the new copy takes its image.
 fn assert_takes_one_image(trouble: impl Fn(&mut Cluster, ProcessId, ProcessId)) {
-    for place in 0..2 {
-        let mut cluster = with_several_pieces();
+    for (rules, place) in RULES.into_iter().flat_map(|rules| [(rules, 0), (rules, 1)]) {
+        let mut cluster = with_several_pieces_under(rules);
         let (voters, spare) = (cluster.voters(), cluster.spare());
         cluster.crash(voters[2]);
         await_some_pieces(&mut cluster, spare);
@@ -175,8 +187,17 @@ fn a_copy_keeps_its_image_though_three_pieces_are_each_overdue_once() {
 #[test]
 #[should_panic(expected = "a second image after 7000 ms")]
 fn known_issue_a_copy_keeps_its_image_though_it_is_cut_off_from_all_for_seven_seconds() {
-    for cut_ms in [3_000, 7_000] {
-        let mut cluster = with_several_pieces();
+    assert_keeps_its_image_when_cut_off(7_000);
+}
+
+#[test]
+fn a_copy_keeps_its_image_though_it_is_cut_off_from_all_for_three_seconds() {
+    assert_keeps_its_image_when_cut_off(3_000);
+}
+
+fn assert_keeps_its_image_when_cut_off(cut_ms: u64) {
+    for rules in RULES {
+        let mut cluster = with_several_pieces_under(rules);
         let [.., emptied] = cluster.voters();
         cluster.amend(|charter| charter.limits.dead_after_ms = 60_000);
         cluster.crash(emptied);

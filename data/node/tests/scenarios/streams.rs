@@ -152,17 +152,90 @@ fn a_sender_that_trickles_holds_the_other_holder_back_for_twenty_seconds_at_most
     assert_eq!(numbers_sent(&cluster).iter().filter(|it| **it == 0).count(), 1);
 }
 
+/// Returns the new copy's node, and the holders. The first of them is in the middle of its stream.
+fn in_mid_stream() -> (Cluster, ProcessId, [ProcessId; 2]) {
+    let (mut cluster, spare) = with_pieces(RulesVersion::NEWEST, 40);
+    let sent = catch(&mut cluster, 6);
+    let [first, second, _] = cluster.voters();
+    let holders = if sent.from.id == first { [first, second] } else { [second, first] };
+    cluster.deliver_again(&[sent]);
+    (cluster, spare, holders)
+}
+
+#[track_caller]
+fn assert_repaired_by_one_image(cluster: &mut Cluster, spare: ProcessId) {
+    assert_repaired(cluster, spare);
+    assert_eq!(numbers_sent(cluster).iter().filter(|it| **it == 0).count(), 1, "a second image");
+}
+
 #[test]
 fn a_stream_outlasts_a_pause_of_either_holder() {
     for place in 0..2 {
-        let (mut cluster, spare) = with_pieces(RulesVersion::NEWEST, 40);
-        let sent = catch(&mut cluster, 6);
-        cluster.deliver_again(&[sent]);
-        let holder = cluster.voters()[place];
-        cluster.stall(&[holder], 2_600, |_| ());
-        assert_repaired(&mut cluster, spare);
-        assert_eq!(numbers_sent(&cluster).iter().filter(|it| **it == 0).count(), 1, "at voter {place}");
+        let (mut cluster, spare, holders) = in_mid_stream();
+        cluster.stall(&[holders[place]], 2_600, |_| ());
+        assert_repaired_by_one_image(&mut cluster, spare);
     }
+}
+
+fn assert_outlasts_a_long_cut_from(place: usize) {
+    let (mut cluster, spare, holders) = in_mid_stream();
+    cluster.lose(move |sent| sent.touches(holders[place]) && sent.touches(spare));
+    cluster.run(7_000);
+    cluster.heal();
+    assert_repaired_by_one_image(&mut cluster, spare);
+}
+
+#[test]
+#[should_panic(expected = "a second image")]
+fn known_issue_a_stream_outlasts_a_long_cut_from_its_sender() {
+    assert_outlasts_a_long_cut_from(0);
+}
+
+#[test]
+fn a_stream_outlasts_a_long_cut_from_the_other_holder() {
+    assert_outlasts_a_long_cut_from(1);
+}
+
+#[test]
+#[should_panic(expected = "a second image")]
+fn known_issue_a_stream_outlasts_a_cut_from_all_for_three_seconds() {
+    let (mut cluster, spare, _) = in_mid_stream();
+    cluster.lose(move |sent| sent.touches(spare));
+    cluster.run(3_000);
+    cluster.heal();
+    assert_repaired_by_one_image(&mut cluster, spare);
+}
+
+/// Both holders restart meanwhile, and a request that names no entry has them hold a later one for the same round.
+#[test]
+fn a_stream_is_never_joined_with_the_pieces_of_a_later_entry() {
+    let (mut cluster, spare, holders) = in_mid_stream();
+    let is_open = |it: &Body| matches!(it, Body::Image(ImageNote::Hold(hold)) if hold.at.is_none());
+    let late = holders.map(|to| {
+        cluster
+            .history
+            .iter()
+            .rfind(|sent| sent.to == to && bodies(sent).iter().any(is_open))
+            .unwrap()
+            .clone()
+    });
+    cluster.lose(move |sent| sent.touches(spare) && matches!(sent.message, Message::Replica(_)));
+    cluster.set("01", "later");
+    holders.into_iter().for_each(|holder| cluster.restart(holder));
+    cluster.set("39", "later");
+    cluster.run(100);
+    cluster.heal();
+    cluster.deliver_again(&late);
+    let is_later = |it: &Cluster, node, key: &str| {
+        it.disk(node).contents(Space::Data).get(key.as_bytes()).map(|value| value.len() < 1_000)
+    };
+    cluster.run_until("the copy moved", |it| {
+        let rows = ["01", "39"].map(|key| is_later(it, spare, key));
+        assert_ne!(rows, [Some(false), Some(true)], "its image has a row of a later entry");
+        it.voters().contains(&spare)
+    });
+    cluster.settle();
+    assert!(cluster.disk(spare).contents(Space::Data) == cluster.disk(holders[0]).contents(Space::Data));
 }
 
 #[test]

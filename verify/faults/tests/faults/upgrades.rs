@@ -76,13 +76,14 @@ fn roll_unnoticed(rig: &mut Rig, to: &Path, which: &str) {
 }
 
 #[track_caller]
-fn await_versions(rig: &Rig, count: usize) {
+fn await_versions(rig: &Rig, count: usize) -> BTreeSet<String> {
     eventually("status shows each process's version", || {
         let status: Value = rig.cluster.ask(&["status"])?;
         let processes = ["nodes", "others"].into_iter().flat_map(|list| status[list].as_array().unwrap());
-        let versions = BTreeSet::from_iter(processes.filter_map(|process| process["version"].as_str()));
-        (versions.len() == count).then_some(()).ok_or(status.to_string())
-    });
+        let versions: Option<BTreeSet<_>> =
+            processes.map(|process| process["version"].as_str().map(String::from)).collect();
+        versions.filter(|versions| versions.len() == count).ok_or(status.to_string())
+    })
 }
 
 /// Of the processes' folders.
@@ -221,13 +222,20 @@ fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() 
         rig.wait_until_healthy();
     }
     roll_unnoticed(&mut rig, old, "n1 c1 feeder1 router1");
-    await_versions(&rig, 1);
+    let released = await_versions(&rig, 1);
+
+    // So does the whole cluster.
+    let all = everyone.join(" ");
+    roll_unnoticed(&mut rig, new, &all);
+    assert_ne!(await_versions(&rig, 1), released);
+    roll_unnoticed(&mut rig, old, &all);
+    assert_eq!(await_versions(&rig, 1), released);
     run(&rig.cluster, old, "backup create --dir cluster --base second --to third");
     let mut alerts = rig.cluster.alerts();
     alerts.retain(|it| {
         it.kind.starts_with("disk-") && (it.kind != "disk-old" || it.culprit.as_deref() != Some("n1"))
     });
-    assert!(alerts.is_empty(), "a canary's folder was not read whole: {alerts:?}");
+    assert!(alerts.is_empty(), "a folder was not read whole: {alerts:?}");
 
     // In mid-roll processes of both programs crash, and a node is lost for long enough to be repaired around.
     rig.cluster.use_program(new);

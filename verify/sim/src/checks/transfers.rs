@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_node::{CopyView, Options};
+use countersign_types::wire::image::Piece;
 use countersign_types::wire::raft::Index;
 use countersign_types::{CopyId, ProcessId, RangeId, Span};
 
@@ -30,12 +31,17 @@ pub struct Transfers {
     offered: BTreeMap<(ProcessId, RangeId), BTreeMap<Index, u64>>,
     /// The copies that have begun an image in a calm, and do not yet vote with all of the log.
     open: BTreeMap<(ProcessId, RangeId), Begun>,
+    /// The copies that have just been given a first piece, each with the round, and whether more are streamed after it.
+    arrived: Vec<(ProcessId, RangeId, u64, bool)>,
+    /// The same as `open`, for those that have been given the first piece of a stream, with its round.
+    streams: BTreeMap<(ProcessId, RangeId), (u64, Begun)>,
 }
 
 impl Transfers {
     /// A node has failed outside a storm. It may have taken an image, or have been the last to hold what one needs.
     pub fn note_failure(&mut self) {
         self.open.clear();
+        self.streams.clear();
     }
 }
 
@@ -50,16 +56,20 @@ impl World<'_> {
         self.transfers.sent.insert(nonce, self.processes.iter().map(|process| process.life).collect());
     }
 
-    pub fn note_first_piece(&mut self, node: ProcessId, range: RangeId, (nonce, at): (u64, Index)) {
+    pub fn note_first_piece(&mut self, node: ProcessId, piece: &Piece, at: Index) {
+        let Piece { range, nonce, .. } = *piece;
         self.soundness.note_snapshot(node, range);
         let copy = self.process(node).node().and_then(|it| it.copy(range));
         if copy.is_some_and(|copy| copy.imaged_at < at) {
             self.transfers.offered.entry((node, range)).or_default().insert(at, nonce);
+            self.transfers.arrived.push((node, range, nonce, piece.is_unlinked()));
         }
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
-        let (Transfers { sent, held, offered, open }, processes) = (&mut self.transfers, &self.processes);
+        let (Transfers { sent, held, offered, open, arrived, streams }, processes) =
+            (&mut self.transfers, &self.processes);
+        let arrived = Vec::from_iter(arrived.extract_if(.., |(at, ..)| *at == node));
         let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
         let has_moved_on = |&(_, range): &(_, RangeId), rounds: &mut BTreeMap<Index, u64>| {
             copy(range).is_none_or(|copy| rounds.range(..=copy.imaged_at).next().is_some())
@@ -73,27 +83,44 @@ impl World<'_> {
         let keeps_entries = self.scenario.options.missed_bytes == Options::default().missed_bytes;
         if self.harm.storming || self.soundness.is_open() || !keeps_entries {
             open.clear();
+            streams.clear();
             return Ok(());
         }
-        for (range, nonce, copy) in offered {
+        let basis = |range, nonce, copy: CopyView| {
             let voters = self.ranges.newest(range).unwrap_or(copy.shape).voters.iter().map(|seat| seat.node);
             let life = |at: usize| sent.get(&nonce).map_or(processes[at].life, |lives| lives[at]);
             let life = |id: ProcessId| held.get(&(nonce, id)).copied().unwrap_or(life(id.0.into()));
             let lives: BTreeMap<_, _> = voters.chain([node]).map(|id| (id, life(id))).collect();
             if self.scenario.lying_node.is_some_and(|liar| lives.contains_key(&liar)) {
-                continue;
+                return None;
             }
             let replaced_keys = self.log.map.charter().members.iter().map(|it| it.former_keys.len()).sum();
-            let begun = Begun { copy: copy.copy, keys: copy.shape.span.clone(), lives, replaced_keys };
+            Some(Begun { copy: copy.copy, keys: copy.shape.span.clone(), lives, replaced_keys })
+        };
+        for (_, range, nonce, is_streamed) in arrived {
+            let Some(begun) = copy(range).and_then(|copy| basis(range, nonce, copy)) else { continue };
+            let earlier = streams.remove(&(node, range));
+            if earlier.is_some_and(|(round, earlier)| round != nonce && earlier == begun) {
+                self.tally.add("streams thrown away in a calm", 1);
+            }
+            if is_streamed {
+                self.tally.add("streams begun in a calm", 1);
+                streams.insert((node, range), (nonce, begun));
+            }
+        }
+        for (range, nonce, copy) in offered {
+            let Some(begun) = basis(range, nonce, copy) else { continue };
             self.tally.add("images begun in a calm", 1);
             let is_first = open.insert((node, range), begun.clone()) != Some(begun);
             ensure!(is_first, "node {} takes a second image for one repair of range {range}", node.0);
         }
-        open.retain(|&(at, range), _| {
+        let goes_on = |&(at, range): &(ProcessId, RangeId)| {
             let is_repaired =
                 |it: CopyView| it.ready && it.shape.has_voter(node) && it.last >= self.ranges.applied(range);
             at != node || copy(range).is_some_and(|it| !is_repaired(it))
-        });
+        };
+        open.retain(|repair, _| goes_on(repair));
+        streams.retain(|repair, _| goes_on(repair));
         Ok(())
     }
 }

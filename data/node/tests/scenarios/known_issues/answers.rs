@@ -73,6 +73,24 @@ fn nor_does_a_vouch_for_a_disk_that_ignored_flushes() {
     assert_not_lost(&mut cluster, "a");
 }
 
+/// Approvers would know nothing of a write that was acknowledged meanwhile.
+#[test]
+fn nor_does_such_a_vouch_if_no_approver_answered_during_the_write() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, node, behind] = cluster.voters();
+    let (backup, away) = (cluster.back_up(node), cluster.with_role(Role::Approver));
+    cluster.lose(move |sent| sent.touches(behind) || away.iter().any(|&id| sent.touches(id)));
+    for _ in 0..3 {
+        cluster.submit(0, Op::Set { key: bytes("a"), value: bytes("a") });
+        assert!(cluster.await_result(0).is_err(), "a write that the vouch could lose was acknowledged");
+    }
+    [leader, node].into_iter().for_each(|node| cluster.lose_power(node));
+    cluster.disk(node).restore(&backup);
+    cluster.heal();
+    cluster.start_on_operators_word(node);
+    cluster.write("b");
+}
+
 fn put_two_disks_back(hear_approvers: bool) {
     let mut cluster = Cluster::new(3, 1);
     cluster.deposits_marks = true;

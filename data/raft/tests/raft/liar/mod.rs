@@ -38,6 +38,11 @@ fn shrink(cast: Cast, seed: u64, mut events: Vec<(Event, u64)>) -> Vec<(Event, u
 
 /// Returns the seeds in which the range is [`STUCK`]. Any other failure fails the test.
 fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
+    run_adding(0, cast, usual)
+}
+
+/// The same seeds and events, on copies that behave as `added` says.
+fn run_adding(added: u64, cast: Cast, usual: Range<u64>) -> Vec<String> {
     let chosen = std::env::var("LIAR_SEEDS").ok().map(|text| {
         let (first, end) = text.split_once("..").expect("FIRST..END");
         first.parse().expect("a number")..end.parse().expect("a number")
@@ -46,12 +51,12 @@ fn run(cast: Cast, usual: Range<u64>) -> Vec<String> {
     let (is_traced, mut answered, mut failures) = (seeds.end - seeds.start == 1, 0, Vec::new());
     for seed in seeds.clone() {
         let events = range::plan(seed);
-        match outcome(cast, seed, &events, false) {
+        match outcome(cast, added + seed, &events, false) {
             Ok(entries) => answered += entries,
             Err(violation) => failures.push(format!("seed {seed}: {violation}")),
         }
         if is_traced && !failures.is_empty() {
-            _ = outcome(cast, seed, &shrink(cast, seed, events), true);
+            _ = outcome(cast, added + seed, &shrink(cast, added + seed, events), true);
         }
     }
     println!("{cast:?}, seeds {seeds:?}: {answered} entries were answered while the liar was at large");
@@ -114,6 +119,43 @@ fn so_they_do_if_deposits_leave_as_soon_as_their_entries_are_synced() {
     for (cast, count) in [(Cast::Three, 5_000), (Cast::Five, 1_000), (Cast::Move, 2_000)] {
         assert!(run(cast, first..first + count).len() as u64 <= count / 100);
     }
+}
+
+/// Nodes deposit in that way, so it is held to the seeds and the ceilings of the other tests.
+fn assert_no_worse_if_eager(cast: Cast, first: u64, count: u64, known: usize) {
+    let stuck = run_adding(EAGER_SEEDS, cast, first..first + count);
+    assert!(stuck.len() <= known, "more ranges stay stopped than were known to: {stuck:#?}");
+}
+
+#[test]
+#[should_panic(expected = "more ranges stay stopped than were known to")]
+fn known_issue_eager_deposits_stop_no_more_ranges_of_three_voters_that_fail_together() {
+    assert_no_worse_if_eager(Cast::Three, TOGETHER_SEEDS, 10_000, 72);
+}
+
+#[test]
+fn eager_deposits_stop_no_more_ranges_of_five_voters() {
+    assert_no_worse_if_eager(Cast::Five, TOGETHER_SEEDS, 2_000, 7);
+}
+
+#[test]
+fn eager_deposits_stop_no_more_moves() {
+    assert_no_worse_if_eager(Cast::Move, TOGETHER_SEEDS, 3_000, 25);
+}
+
+#[test]
+fn eager_deposits_stop_no_range_whose_copies_fail_one_at_a_time() {
+    assert_no_worse_if_eager(Cast::Three, 0, 10_000, 0);
+}
+
+#[test]
+fn eager_deposits_stop_no_more_ranges_that_operators_have_vouched_for() {
+    assert_no_worse_if_eager(Cast::Three, VOUCHED_SEEDS, 3_000, 1);
+}
+
+#[test]
+fn eager_deposits_back_no_other_history_after_a_disk_is_lost() {
+    run_adding(EAGER_SEEDS, Cast::Three, EMPTIED_SEEDS..EMPTIED_SEEDS + 10_000);
 }
 
 #[test]
