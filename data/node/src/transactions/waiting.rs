@@ -15,7 +15,7 @@ use countersign_kv::locks::rows::{self, Holder, Subject, lock_key};
 use countersign_kv::locks::{awaited_span, tag_of, wanted_by};
 use countersign_types::command::Command;
 use countersign_types::disk::{DiskError, Rows, Space};
-use countersign_types::transaction::{Ask, Lock, Since};
+use countersign_types::transaction::{Ask, Lock, Mode, Since};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
 use countersign_types::{Bytes, Millis, RangeId, Span, codec, keys};
 
@@ -132,7 +132,8 @@ impl Waiting {
         // Transactions that are under way may need more locks in the span before they can free it.
         let plain_since = if span.is_some() { self.youngest.0.saturating_add(1) } else { 0 };
         let (since, driver) = command.seniority().unwrap_or((plain_since, 0));
-        let locks = if span.is_some() { Vec::from_iter(stopped_by.clone()) } else { locks_of(command) };
+        let mut locks = if span.is_some() { Vec::new() } else { locks_of(command) };
+        locks.extend(stopped_by.clone().filter(|lock| !locks.contains(lock)));
         self.arrivals += 1;
         self.waits += u64::from(call.place.is_none());
         let new = Place { since, driver, arrival: self.arrivals, arrived_ms: now.steady_ms };
@@ -231,8 +232,13 @@ impl Waiting {
         let waiter = &self.waiters[&place];
         if self.is_foremost(place, waiter) {
             // A command of one tag has no one resolved, so whoever is in its way is in the way of those behind it.
+            // Those lead each queue or wait for spans, so the crowd of transactions between need not be looked at.
             let is_plain = |other: &&Waiter| other.call.command.seniority().is_none();
-            let ahead = waiter.locks.iter().flat_map(|lock| self.by_lock[lock].range(..place));
+            let queues = waiter.locks.iter().map(|lock| &self.by_lock[lock]);
+            let ahead = queues.flat_map(|queue| {
+                let for_spans = self.spans.range(..place).map(|(it, _)| it).filter(|it| queue.contains(it));
+                queue.range(..place).take_while(|it| it.since == 0).chain(for_spans)
+            });
             let ahead = BTreeSet::from_iter(ahead).into_iter().map(|it| &self.waiters[it]).filter(is_plain);
             let awaited = ahead.chain([waiter]).flat_map(|it| &it.locks).map(|lock| &lock[..]).collect();
             let hints = in_the_way(&waiter.call.command, &awaited, &mut *services.store)?;
@@ -250,8 +256,11 @@ impl Waiting {
     }
 }
 
+/// An id that it only looks for is left out. No other command names that, so each waiter would be the first in some queue.
 fn locks_of(command: &Command) -> Vec<Bytes> {
-    wanted_by(command).iter().map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect()
+    let wants = wanted_by(command);
+    let queued = wants.iter().filter(|it| (it.space, it.mode) != (Space::Once, Mode::Read));
+    queued.map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect()
 }
 
 fn is_granted(command: &Command, store: &mut dyn Rows) -> Result<bool, DiskError> {

@@ -2,6 +2,7 @@
 
 use countersign_types::command::Mark;
 use countersign_types::transaction::{Lock, Name, TagStep};
+use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{Bytes, Span};
 
 use super::*;
@@ -231,4 +232,28 @@ fn no_later_lock_passes_a_listing_whatever_its_nodes_date() {
     cluster.submit_command(0, lock(2_000));
     cluster.run(40);
     assert_eq!([0, 1].map(|router| cluster.poll_result(router)), [None, None]);
+}
+
+/// Every waiter that asked would first go through all those ahead of it, and a busy bank's node would do little else.
+#[test]
+fn of_all_the_payments_that_wait_for_a_bank_only_the_oldest_has_its_holder_resolved() {
+    let mut cluster = two_ranges(3);
+    // The bank is the home of these. They are older than what follows, and reach it later.
+    cluster.lose(|sent| carries(sent, |ask| matches!(ask, Ask::Decide(_) | Ask::DecideEach(_))));
+    for payer in 0..20 {
+        let steps = vec![adjust(&format!("{{c{payer}}}balance"), 1), adjust(BANK, -1)];
+        let once = Op::Once { id: bytes(&payer.to_string()), write: Write::Steps { steps }.into() };
+        cluster.submit_command(0, Command::One(once));
+        cluster.deliver_all();
+    }
+    let decisions = std::mem::take(&mut cluster.lost);
+    assert_eq!(decisions.len(), 20);
+    cluster.run(20);
+    cluster.submit_command(1, atomic([adjust(BANK, -1), adjust("{zoe}balance", 1)]));
+    cluster.deliver_all();
+    let is_hint = |sent: &Sent| matches!(sent.message, Message::Transaction(TransactionMessage::InTheWay(_)));
+    cluster.lose(is_hint);
+    cluster.lost.clear();
+    cluster.deliver_again(&decisions);
+    assert_eq!(cluster.lost.len(), 1);
 }
