@@ -59,6 +59,7 @@
 ## Decisions: routers and commands
 
 - [A backlog of payments with busy customers](decisions/a-backlog-of-payments.md). Batches that overlap gather behind the widest one, which doubles their rate.
+- [A crowd behind a locked bank](decisions/a-crowd-behind-a-bank.md). Looking for ids in all tags made every waiter the first in some queue, and a bank's node then did nothing but look through them.
 - [An access log that holds](decisions/a-log-that-holds.md). A command is logged before it is queued, or refused.
 - [Admitting payments by measured delay](decisions/admission.md). A command across tags waits in its router, with no lock, until its nodes have room.
 - [Atomic or refused](decisions/atomic-or-refused.md). `MGET`, `EXISTS` and `DEL` no longer run a key at a time past the limits. They get an error that names the way round.
