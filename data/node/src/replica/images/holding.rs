@@ -44,6 +44,7 @@ impl Images {
         let commit = copy.raft.commit().index;
         let is_out_of_reach =
             |at| at > copy.raft.log().last().index || (commit < at && at <= hold.committed.index);
+        let is_stranded = self.cannot_commit(copy, hold, turn.env);
         let no_data = if first_copy::is_unborn(copy, turn.env) { Offer::Unborn } else { Offer::NoData };
         let offer = match (self.source.offer(asker, hold.nonce), copy.raft.data()) {
             (offer @ (Offer::Hashing | Offer::Manifest(_)), _) => offer,
@@ -56,7 +57,7 @@ impl Images {
             (_, Data::Absent) if no_data == Offer::Unborn && turn.env.local.disk_full => no_data,
             (_, Data::Absent) => Offer::Refused,
             _ if hold.at.is_none() => Offer::Waiting,
-            _ if is_stuck && hold.at.is_some_and(is_out_of_reach) => Offer::Behind,
+            _ if is_stranded || (is_stuck && hold.at.is_some_and(is_out_of_reach)) => Offer::Behind,
             (offer, _) => offer,
         };
         copy.has_let_another_begin |= offer == Offer::Unborn && first_copy::is_fellow(copy, asker, turn.env);
@@ -70,6 +71,18 @@ impl Images {
         let (_, since) = *self.trailing.get_or_insert((last, env.now()));
         copy.leader(env).is_none()
             || (!copy.raft.leads() && env.now() - since >= env.peers.patience(REACH_MS))
+    }
+
+    /// Whether it leads, and has long been unable to commit an entry that a learner has. The voter that made the majority for
+    /// that may have lost its disk since, and must not wait for this copy's image.
+    fn cannot_commit(&mut self, copy: &State, hold: Hold, env: &Env) -> bool {
+        let commit = copy.raft.commit().index;
+        let reach = commit + 1..=hold.committed.index.min(copy.raft.log().last().index);
+        self.uncommitted.take_if(|(before, _)| *before != commit);
+        copy.raft.leads()
+            && hold.at.is_some_and(|at| reach.contains(&at))
+            && env.now() - self.uncommitted.get_or_insert((commit, env.now())).1
+                >= env.peers.patience(HOLD_MS)
     }
 
     fn offer(copy: &State, (asker, nonce): (Seat, u64), offer: Offer, turn: &mut Turn) {

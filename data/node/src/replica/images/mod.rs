@@ -55,6 +55,8 @@ pub struct Images {
     contested: (Index, Millis),
     /// Where its log ended when an asker first knew of a later commit, and when that was.
     trailing: Option<(Index, Millis)>,
+    /// A leader's commit, and since when it has been asked for an image beyond that.
+    uncommitted: Option<(Index, Millis)>,
 }
 
 #[derive(Default)]
