@@ -252,7 +252,7 @@
 
 - [1,000 nodes and a million ranges](measurements/1000-nodes.md). The cluster started, repaired a lost rack, and lost no write. It missed every target: about one request in 1,000 failed at a twelfth of the intended load, and no snapshot was made.
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
-- [450 nodes in cells](measurements/450-nodes-in-cells.md). The first run of the product's own cells and rounds at full size.
+- [450 nodes in cells](measurements/450-nodes-in-cells.md). Cells tripled the peak, and a rack's loss failed 738 requests and was repaired in 22 s. The routers' links now set the latency.
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
@@ -308,6 +308,7 @@
 - [Tracing the stalls on cold data](measurements/tracing-the-stalls.md). On a quiet machine writes' p99.9 is under 5 ms at the design's rate. Stalls of 300 to 450 ms came back only on a crowded one, where the loops had no core.
 - [Transactions against all that was asked of them](measurements/transfers-again.md). Every promise about answers has a test, and one bank takes 20,000 to 40,000 payments a second. The four other targets for transfers are still missed.
 - [What a transfer costs](measurements/transfers.md). A transfer across tags is three entries, and costs more than the outbox did. One bank takes about 40,000 a second, and most targets are missed.
+- [Two fixed seeds that failed, and then took another course](measurements/two-seeds-that-moved.md). At `0681493a` two of the simulator's fixed seeds failed. An unrelated change then shifted both, so their passing proves nothing.
 - [Two tests that raced with placement](measurements/two-tests-that-raced.md). Each failed once in a whole run of the checks, because the coordinator did something legal that the test had not allowed for. One needed another set-up, and the other had found a bug.
 - [Upgrading from format 5, and installing](measurements/upgrading-from-format-5.md). Someone who wrote none of the code followed the changelog, killed `5afc9e75` in mid-action, ran the fixed bugs' long scripts and installed the program. Nothing acknowledged was lost. One fixed bug had come back.
 - [What the fixes cost in speed](measurements/what-the-fixes-cost.md). In a sound cluster, any loss against the last release is within the spread of our runs. One series had payments 7% lower, and a later one had them level.

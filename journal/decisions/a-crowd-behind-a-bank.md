@@ -17,4 +17,16 @@ What settled it was to run one program on two clusters. Under rules 6 it made 7,
 
 A scenario counts the requests to resolve the holder: 20 waiters sent 20, and now send one.
 
+**The result,** against `99e6cc69` in three alternating runs of 5 s on a quiet machine. Six nodes and the router had six cores. The second build also has admission, rounds and the ids.
+
+| Transfers, one to a connection | `99e6cc69`, thousands a second | Now | p99 before, ms | Now |
+|---|---|---|---|---|
+| One bank, 2,048 connections | 20.1; 23.2; 22.9 | 20.0; 22.4; 23.0 | 217; 170; 172 | 281; 261; 233 |
+| The same, 8,000 a second from 1,024 | | | 9.0; 8.2; 8.0 | **18.2; 15.0; 9.8** |
+| The same, 16,000 connections | No run ended in 30 s | 19.2; 16.9; 20.3, and 59,000 to 84,000 errors in each | | 1,188; 1,122; 1,180 |
+| 32 banks, busy customers, 1,024 | 19.7; 20.0; 21.7 | **12.4; 10.5; 13.6** | 178; 163; 146 | 272; 322; 307 |
+| Between banks, 1,024 | 10.4; 9.8; 8.8 | 9.6; 8.2; 10.3 | 166; 182; 197 | 216; 266; 169 |
+
+So the collapse is gone, but **busy customers have lost 38% of their peak,** and p99 is worse. Admission alone cost them 10 to 29%.
+
 **Left.** A thread's first seven payments still lock a hot account, one after another.

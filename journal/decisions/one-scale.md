@@ -32,6 +32,8 @@ A node now lists and claims only its partners. Before, all 435 survivors of a ra
 | Take the partners from the charter's cell | A range that moves between cells, and a cluster with few ranges, have other partners |
 | Ping back once, in place of making a partner | A starved node that approvers miss would send 449 pings |
 
+**What it gained** was not timed alone. [On 450 nodes](../measurements/450-nodes-in-cells.md), half of the repairs were in the log 4.9 s after half were signed, and all within 6.3 s of the last order. The prototype of cells, with the old window and other machines, took 10 s and 21 s.
+
 ## The simulator
 
 A third of its seeds now run as if they were a cell of a cluster of 450, through `Options::least_nodes`.
