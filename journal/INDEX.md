@@ -92,6 +92,7 @@
 - [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
 - [Giving stock clients no cause to resend a write that succeeded](decisions/what-clients-resend.md). New error words, logins that outlast a change of rights, and deadlines and stops that suit the two libraries that resend whole pipelines.
 - [Two things that no router can tell apart](decisions/what-no-router-can-tell.md). A write that crosses an earlier one's error, and a client's resend without `ONCE`, cannot be stopped by any router. Each looks exactly like a request that must run.
+- [What the line for jammed keys costs](decisions/what-the-line-for-jams-costs.md). On real processes it is the whole of what busy customers lost, and it halves their rate under overload too. It is still in the product.
 - [Writes of many tags take turns](decisions/wide-writes-take-turns.md). A router's thread runs about 2,000 tags' worth of wide writes at a time. The others wait where refusing them costs nothing.
 
 ## Decisions: speed and scale
@@ -256,6 +257,7 @@
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
+- [Independent checks of cells, admission, streams and the live upgrade](measurements/checking-cells-and-the-gate.md). Three checks by models that had written none of it. They found two faults in new fixes, a dozen tests that had become looser, and no lost write in the records.
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
 - [Checking gathered payments under faults](measurements/checking-gathered-payments.md). Eleven runs of `0dae5f2e`, with 171,561 payments, 272 faults and six drills, showed no loss, wrong answer or crash. The machine was so crowded that they say little about service. An `MGET` of 400 busy accounts nearly always ran out of time.
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.

@@ -27,6 +27,6 @@ A scenario counts the requests to resolve the holder: 20 waiters sent 20, and no
 | 32 banks, busy customers, 1,024 | 19.7; 20.0; 21.7 | **12.4; 10.5; 13.6** | 178; 163; 146 | 272; 322; 307 |
 | Between banks, 1,024 | 10.4; 9.8; 8.8 | 9.6; 8.2; 10.3 | 166; 182; 197 | 216; 266; 169 |
 
-So the collapse is gone, but **busy customers have lost 38% of their peak,** and p99 is worse. Admission alone cost them 10 to 29%.
+So the collapse is gone, but **busy customers have lost 38% of their peak,** and p99 is worse. [The line for jammed keys](what-the-line-for-jams-costs.md) is the cause.
 
 **Left.** A thread's first seven payments still lock a hot account, one after another.

@@ -69,3 +69,10 @@ After every process has been stopped for 5 s, the first requests are refused at 
 - A cluster that stalls the disk by its own writing is excused for up to 2 s, except in `images`, and no scenario has a real disk.
 - The flood from twelve links on real processes now allows each victim two turns of 50 to 250 ms, where it allowed none. The scenario allows none, at half the limit, but has no links. A rare long turn that only links cause would pass both.
 - Checks that need one command to succeed at its first try still fail after a standstill of about 4 s. `tests.promises` and the second adversary still judge their 10 s by the wall clock.
+
+## Two checks that failed beside other work
+
+Each failed once, at a load of 100 to 140 on 32 cores. Neither was changed.
+
+- `a_crashed_process_serves_within_two_seconds_beside_a_node_that_died_with_it` took 2.04 s. It usually takes 1.5 to 1.7, and 1.8 with `99e6cc69`.
+- `a_node_that_missed_more_than_the_logs_hold_in_memory_copies_no_range_again` allows 33,600,000 bytes, and counted 33,607,619. It usually counts 32.55 million, and 32.53 with `99e6cc69`. The node took no image, so we infer that it was sent one slice of 1 MiB twice.
