@@ -65,7 +65,7 @@ with Cluster(nodes=3, racks=3) as c:
     certify(c.scratch, "root", authority=True)
     install(c, *certify(c.scratch, "leaf", "root"))
     argv = c.processes["router1"]["argv"]
-    argv[argv.index("--threads") + 1] = "1"
+    argv += ["--threads", "1"]
     c.stop(["router1"], signal.SIGTERM)
     c.start("router1", *(tls_flags(c) if TLS else []))
     until(lambda: serves(c), 20, "the router")

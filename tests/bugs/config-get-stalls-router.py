@@ -25,7 +25,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
     ).stdout.split()[-1]
     c.stop(["router1"], signal.SIGTERM)
     argv = c.processes["router1"]["argv"]
-    argv[argv.index("--threads") + 1] = "1"  # With more threads it takes as many connections for each.
+    argv += ["--threads", "1"]  # With more threads it takes as many connections for each.
     c.start("router1")
     time.sleep(2)
     victim, slowest, is_over = c.conn(timeout=120), [(0.0, None)], False

@@ -44,7 +44,7 @@ def p99_ms(conns: list[Conn], start: str, seconds: int) -> float:
 
 with Lab(nodes=12, racks=3, routers=1) as c:
     argv = c.processes["router1"]["argv"]
-    argv[argv.index("--threads") + 1] = "1"
+    argv += ["--threads", "1"]
     c.stop(["router1"])
     c.restart(["router1"])
     time.sleep(2)

@@ -87,6 +87,7 @@ def drop_a_write(c: Cluster) -> str:
     shutil.rmtree(c.dir / "run" / a)
     for name in [*approvers, lagging, a]:
         c.start(name)
+    until(lambda: c.cli("status").returncode == 0, 15, "the approvers listen")
     until(
         lambda: any(node["stats"] and node["stats"]["unproved"] for node in status()["nodes"]), 15, "WAITING"
     )

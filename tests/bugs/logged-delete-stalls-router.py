@@ -16,7 +16,7 @@ isolate()
 
 with Cluster(nodes=3, racks=3, ranges=2) as c:
     argv = c.processes["router1"]["argv"]
-    argv[argv.index("--threads") + 1] = "1"
+    argv += ["--threads", "1"]
     c.stop(["router1"], signal.SIGTERM)
     c.start("router1", *([] if os.environ.get("CONTROL") else ["--log-writes"]))
 

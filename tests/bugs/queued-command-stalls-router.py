@@ -16,7 +16,7 @@ isolate()
 
 with Cluster(nodes=3, racks=3, ranges=1) as c:
     argv = c.processes["router1"]["argv"]
-    argv[argv.index("--threads") + 1] = "1"
+    argv += ["--threads", "1"]
     password = c.cli("user", "--users", c.dir / "users.toml", "add", "reader", "--read-only").stdout.split()[
         -1
     ]

@@ -22,7 +22,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
     login, router = add_user(c, "guest", "--read-only", "--prefix", "guest:"), c.processes["router1"]
     c.stop(["router1"], signal.SIGTERM)
     # With more threads it takes as many connections for each.
-    router["argv"][router["argv"].index("--threads") + 1] = "1"
+    router["argv"] += ["--threads", "1"]
     c.start("router1")
     until(lambda: open(router["log"]).read().count("serving clients") == 2, 20, "the router")
     times, is_over = [(0.0, None)], threading.Event()
