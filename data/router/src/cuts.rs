@@ -8,7 +8,7 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Outbox, ProcessId, Span};
 
 use crate::Router;
-use crate::leaders::candidates;
+use crate::paths::leaders::candidates;
 
 /// More than the largest cluster can owe, so only replies that no one collects are dropped.
 const MAX_REPLIES: usize = 1 << 16;

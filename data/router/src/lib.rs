@@ -12,6 +12,8 @@
 //!               └──── Parked <───┘ no leader, node down, or no answer
 //! ```
 //!
+//! `paths` finds a request's node, and `reads` and `writes` judge the answer.
+//!
 //! Three ideas keep trouble cheap. Liveness is learnt once per node (`link`). A range without a leader
 //! is searched by one request a tick while its others wait (`search`). And a request that is answered
 //! promptly touches no timer and no hash table (`table`).
@@ -27,34 +29,21 @@
 mod across;
 mod approvers;
 mod batches;
-mod cancel;
 mod cuts;
-mod floor;
-mod forgotten;
-mod leaders;
-mod leases;
 mod limits;
-mod link;
 mod log;
-mod offers;
-mod opinions;
 mod outages;
-mod overload;
-mod queue;
+mod paths;
+mod reads;
 pub mod records;
 mod report;
 mod retry;
 mod router;
-mod scouts;
-mod seals;
-mod search;
-mod sharing;
-mod stamps;
 mod table;
-mod tally;
+mod writes;
 
 pub use countersign_types::Failure;
 pub use limits::DEADLINE_MS;
 pub use log::Log;
+pub use reads::tally::{Agreement, Count, Tally};
 pub use router::{Counters, Router, decode};
-pub use tally::{Agreement, Count, Tally};

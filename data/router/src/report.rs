@@ -9,9 +9,9 @@ use countersign_types::wire::routers::{Cause, MAX_NODES_NAMED, RouterReport};
 use countersign_types::{Failure, Millis, Now, Outbox, ProcessId, RangeId, Role};
 
 use crate::Router;
-use crate::leaders::candidates;
 use crate::limits::{COMPLAIN_AFTER_TICKS, COMPLAINT_TICKS, COMPLAINTS, DEADLINE_MS, REPORT_TICKS};
 use crate::outages::Why;
+use crate::paths::leaders::candidates;
 
 impl Router {
     pub(crate) fn report(&mut self, now: Now, out: &mut Outbox) {

@@ -6,11 +6,11 @@ use countersign_types::wire::client::Wanted;
 use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
-use crate::leaders::candidates;
 use crate::limits::{MAX_HOPS, MAX_STRETCH_MS, RESEND, REST_MS};
-use crate::offers::Welcome;
-use crate::queue::Size;
+use crate::paths::leaders::candidates;
+use crate::paths::queue::Size;
 use crate::table::{Pending, Stage};
+use crate::writes::offers::Welcome;
 
 impl Router {
     /// The node to ask for `range`, unless all its candidates are down.

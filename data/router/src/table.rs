@@ -12,13 +12,13 @@ use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId, prefetch};
 use smallvec::SmallVec;
 
-use crate::cancel::Cancellation;
 use crate::limits::{
     HEAVY_WRITE_BYTES, KEPT_CHALLENGES, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, SEALED_CHECK_MS,
     STRAGGLE_MS,
 };
-use crate::queue::Size;
-use crate::tally::Tally;
+use crate::paths::queue::Size;
+use crate::reads::tally::Tally;
+use crate::writes::cancel::Cancellation;
 
 /// One slow request pins the ring's start, so the ring's length needs a bound of its own.
 const RING_SLOTS: usize = 1 << 16;
@@ -52,7 +52,7 @@ impl Room {
 
 pub struct Pending {
     pub tag: u64,
-    /// The tags of the reads that have [joined](crate::sharing) it.
+    /// The tags of the reads that have [joined](crate::reads::sharing) it.
     pub sharers: SmallVec<[u64; 2]>,
     pub command: EncodedCommand,
     pub wanted: Wanted,
@@ -102,7 +102,7 @@ pub struct Trouble {
     pub spoiled: Option<(ProcessId, ProcessId)>,
     /// The first and the last of the numbers that it has had before.
     pub former: Option<(u64, u64)>,
-    /// A leader has been [offered](crate::offers) the write, and would take it.
+    /// A leader has been [offered](crate::writes::offers) the write, and would take it.
     pub is_wanted_sealed: bool,
     pub cancellation: Option<Cancellation>,
     /// When it took its present number after a cancellation, or 0.

@@ -12,9 +12,9 @@ use countersign_types::{Bytes, Failure, Now, ProcessId};
 
 use crate::Router;
 use crate::limits::REST_MS;
-use crate::offers::Welcome;
-use crate::queue::Size;
+use crate::paths::queue::Size;
 use crate::table::{Pending, Stage};
+use crate::writes::offers::Welcome;
 
 pub struct Cancellation {
     pub command: EncodedCommand,

@@ -4,7 +4,7 @@
 //! both. If that keeps failing, or one is late, it has the leader take the read through the range's log. There all
 //! copies answer at one entry, and the one at fault is found.
 //!
-//! Each voter that has not agreed must also be accounted for by a [lease](crate::leases), or else be asked too.
+//! Each voter that has not agreed must also be accounted for by a [lease](crate::reads::leases), or else be asked too.
 
 use countersign_types::command::Reply;
 use countersign_types::encoded::{EncodedReply, Form};
@@ -13,10 +13,10 @@ use countersign_types::wire::health::Lease;
 use countersign_types::{Millis, Now, ProcessId};
 
 use crate::Router;
-use crate::leases::Cover;
 use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, MAX_STRETCH_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
+use crate::reads::leases::Cover;
+use crate::reads::tally::{Agreement, Count};
 use crate::table::Stage;
-use crate::tally::{Agreement, Count};
 
 impl Router {
     /// Acts on a read's tally, after a copy has spoken.

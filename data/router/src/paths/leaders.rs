@@ -8,8 +8,8 @@ use countersign_types::order::{Order, Task};
 use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
-use crate::link::Links;
-use crate::offers::Welcome;
+use crate::paths::link::Links;
+use crate::writes::offers::Welcome;
 
 pub type Candidates = SmallVec<[ProcessId; 8]>;
 

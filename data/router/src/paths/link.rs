@@ -9,9 +9,9 @@ use std::ops::{Index, IndexMut};
 
 use countersign_types::{Millis, ProcessId};
 
-use crate::batches::Opinions;
 use crate::limits::*;
-use crate::queue::{Queue, Size};
+use crate::paths::queue::{Queue, Size};
+use crate::reads::asking::Opinions;
 use crate::table::{Pending, Room, Stage, charge};
 
 #[derive(Default)]

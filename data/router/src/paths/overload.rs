@@ -8,8 +8,8 @@ use crate::Router;
 use crate::limits::{
     BOTTLENECK_SHARE, CROWD_REQUESTS, HELD_BYTES, OVERLOAD_WAIT_MS, STANDING_QUEUE_MS, WINDOW_BYTES,
 };
-use crate::link::Link;
-use crate::queue::Size;
+use crate::paths::link::Link;
+use crate::paths::queue::Size;
 use crate::table::Pending;
 
 impl Router {

@@ -11,7 +11,7 @@ use countersign_types::{Failure, Millis, Now, ProcessId};
 
 use crate::Router;
 use crate::limits::MAX_HOPS;
-use crate::tally::least_followers;
+use crate::reads::tally::least_followers;
 
 /// How far two steady clocks may differ about one short span of time.
 const CLOCK_STEP_MS: Millis = 20;

@@ -1,6 +1,6 @@
 //! Keeps a write unsealed while its range may be unable to take it.
 //!
-//! Only a range that commits can [cancel](crate::cancel) a sealed write. So on any sign of trouble the router first
+//! Only a range that commits can [cancel](crate::writes::cancel) a sealed write. So on any sign of trouble the router first
 //! *offers* the write: it sends it with no tags, and no honest copy runs such a write. The leader refuses it as it would
 //! a sealed one, or asks for the seal. A refused or unanswered offer certainly has no effect, whoever lies.
 //!
@@ -9,12 +9,13 @@
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::{Failure, Now, ProcessId, RangeId};
 
-use crate::leaders::candidates;
+use crate::Router;
 use crate::limits::{WARY_TICKS, WELCOME_TICKS};
-use crate::link::Links;
-use crate::queue::Size;
+use crate::paths::leaders::candidates;
+use crate::paths::link::Links;
+use crate::paths::queue::Size;
 use crate::table::Pending;
-use crate::{Router, cancel};
+use crate::writes::cancel;
 
 /// What a range has lately said to writes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

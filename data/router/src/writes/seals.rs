@@ -11,9 +11,9 @@ use countersign_types::{Now, ProcessId, feed};
 
 use crate::Router;
 use crate::limits::{EXTRA_TAGS, KEPT_CHALLENGES, MAX_HOPS};
-use crate::stamps;
+use crate::reads::tally::least_followers;
 use crate::table::Stage;
-use crate::tally::least_followers;
+use crate::writes::stamps;
 
 impl Router {
     /// Returns whether the next attempt will have a tag that the last one lacked.
