@@ -4,7 +4,7 @@
 
 **Problem.** A copy backs no answer until the third copy has promised the same history. So it needs a rule for when to stop waiting.
 A rule that is too slow makes every failure an outage. One that a liar can trigger lets it fork the range, since two honest
-copies that have left each other out each take the liar's word. The code is `data/node/src/liveness/alone.rs`.
+copies that have left each other out each take the liar's word. The code is `data/liveness/src/alone.rs`.
 
 All figures are from debug builds on one crowded 32-core machine, so only the differences mean much.
 

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use countersign_chain::ChainClient;
+use countersign_liveness::Peers;
 use countersign_raft::{self as raft, Environment, Timer, Trust};
 use countersign_rules::Map;
 use countersign_types::disk::{Lsn, Queue, Store};
@@ -19,7 +20,6 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::beats::Beats;
 use crate::cuts::Cuts;
 use crate::limits::*;
-use crate::liveness::peers::Peers;
 use crate::liveness::starts::Starts;
 use crate::memory::{Memory, Room};
 use crate::partners::Partners;

@@ -1,8 +1,8 @@
 //! The node's bounds in time and memory, with their reasons.
 
+pub use countersign_liveness::limits::*;
 use countersign_types::disk::{Lsn, Queue};
 use countersign_types::rate::{Backoff, Rate};
-use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS, LEASE_MS};
 use countersign_types::wire::raft::Index;
 use countersign_types::{Height, Millis};
 
@@ -176,72 +176,13 @@ pub const FULL_LOG_PART: u64 = 16;
 pub const LEAST_FULL_LOG_BYTES: Lsn = 256 << 10;
 /// It waits no longer for a checkpoint, which may itself be waiting for space.
 pub const FULL_LOG_WAIT_MS: Millis = 2_000;
-/// They wait this much longer for each [`MANY_NODES`], since a lost rack then brings every node dozens of copies.
-pub const THINNED_CHECKPOINT_MS: Millis = 250;
 /// Every process has saved its map several times by this height, which a quiet log reaches in six hours.
 pub const LONG_CHAIN_BLOCKS: Height = 4 * countersign_chain::limits::EMPTY_BLOCKS_PER_SAVE;
 
 // Liveness
 
-/// A node that leaves pings unanswered for this long is silent.
-pub const SILENT_AFTER_MS: Millis = 400;
-/// The same, when a router or another voter has already waited for it in vain.
-pub const SUSPECT_SILENT_AFTER_MS: Millis = 150;
-/// A node that came back from a silence within the first of these is waited for through another of up to the second, by
-/// the ranges that have no majority without it. Requests then still meet their deadlines.
-pub const FITFUL_MS: Millis = 10_000;
-pub const NEEDED_VOTER_MS: Millis = 2_000;
-/// Every timeout grows by this many usual round trips. When all peers are slow, the network or this node is
-/// overloaded, and elections and second questions would only add to that.
-pub const ROUND_TRIPS_OF_PATIENCE: Millis = 4;
-pub const MAX_ROUND_TRIP_MS: Millis = 1000;
-/// The least time between two pings to one node.
-pub const PROBE_MS: Millis = 100;
-/// Routine pings go out at about one in this time, over all partners together.
-pub const ROUTINE_PING_MS: Millis = 25;
-pub const ROUTINE_PINGS_AT_ONCE: u64 = 8;
-/// A partner stays one for this long after the last range that the two shared, and the node looks through its copies this often.
-pub const PARTNER_LAPSE_MS: Millis = 60_000;
-pub const REVIEW_PARTNERS_MS: Millis = 10_000;
-/// Each step of the [`Scale`](crate::scale::Scale). With so many partners, routine pings are too far apart to be what finds a failure.
-pub const MANY_NODES: u64 = 128;
-/// Timeouts stretch with that by no more than this, or a failover would outlast the requests that wait for it.
-pub const MOST_CROWD_MS: Millis = 240;
-/// One peer's answers move the medians at most once in this part of the time between its routine pings. So a third of the
-/// peers cannot outweigh the rest, and one liar among so many partners has little effect.
-pub const SAMPLE_SPACING_PERCENT: Millis = 67;
-pub const MEDIAN_PARTNERS: usize = 8;
-/// An answer to an older ping is ignored. A full network brings a steady stream of those, and serves no request in time.
-pub const STALE_ANSWER_MS: Millis = 1000;
-/// A median round trip this long comes of queues, and not of the distance between sites.
-pub const FULL_NETWORK_MS: Millis = 150;
-/// Pings of every kind. When a whole cluster is overloaded every peer seems silent, and probing them all would
-/// keep it overloaded for good.
-pub const PINGS: Rate = Rate { per_s: 125, burst: 512 };
-/// A node that has been silent for long is asked this often.
-pub const LONG_SILENT_PROBE_MS: Millis = 500;
-/// More silent nodes than two lost racks explain suggest a congested network, which repeats would keep so.
-pub const MOST_SILENT_IN_CALM: Millis = 32;
-/// Racks grow with the cluster, so that is at least one in this many of its nodes.
-pub const SILENT_PART_IN_CALM: u64 = 14;
-/// For each silent node beyond those, every timeout grows by this much.
-pub const RETRY_MS_PER_SILENT: Millis = 20;
 /// Copies are then ticked only this often in that extra time. Nearly all would ask at every tick, for nothing.
 pub const CONGESTED_TICKS: Millis = 8;
-/// So many copies can recover or stand for election at once within the usual timeouts. With more, answers would come
-/// after their questions had lapsed, so timeouts grow by a millisecond for each few.
-pub const MOST_BUSY_IN_CALM: u64 = 4096;
-pub const BUSY_COPIES_PER_MS: u64 = 32;
-/// A disk reads for this many lookups at once. Any others queue.
-pub const LOOKUPS_AT_ONCE: u64 = 16;
-/// A longer gap between ticks means that this node was the one not listening.
-pub const OWN_PAUSE_MS: Millis = 200;
-/// A node that approvers hear, and that stays silent here for this long, is cut off and not just starting.
-pub const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
-/// An approver's list of suspects is disregarded after this time.
-pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
-/// A node waits for no answer to its claims from an approver that has been silent for this long.
-pub const APPROVER_SILENT_MS: Millis = 5 * HEARTBEAT_MS / 2;
 /// The most that a parcel's usual wait counts for. It sets how long deposits gather, and when parcels are sent again. A
 /// thousand nodes then send an approver 5,000 messages a second.
 pub const MOST_DEPOSIT_WAIT_MS: Millis = 200;
@@ -254,30 +195,8 @@ pub const JOTTED_BYTES: usize = 1 << 20;
 /// A peer may leave deposits for so many ranges that the map has yet to give this node. They are kept for so many heartbeats.
 pub const SPARE_LINES: usize = 16_384;
 pub const IDLE_LINE_REVIEWS: u32 = 120;
-/// One of them is honest. A liar alone could have every node probe every other, or shield a stalled node.
-pub const ENOUGH_APPROVERS: usize = 2;
-/// Bounds on how long a node goes without hearing from the cluster, before it takes itself for cut off.
-pub const LEAST_TOUCH_MS: Millis = 2500;
-pub const MOST_TOUCH_MS: Millis = 30_000;
-/// A router's complaint lapses. Several repeats may be lost, or be given to a node that cannot pass them on.
-pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
-/// A peer is listed in routers' leases for this long before it is out. That outlasts any earlier lease, unless the router's
-/// clock runs slower than this node's by over a quarter.
-pub const LISTED_MS: Millis = LEASE_MS * 4 / 3;
-/// How many sessions' leases a node keeps track of. With more, it waits for leases to run out.
-pub const MAX_LESSEES: usize = 4096;
 /// How often a closed link is acted on before the next tick. A peer that lies can close its link at will.
 pub const PROMPT_FAILOVERS: Rate = Rate { per_s: 5, burst: 16 };
-/// So many other peers are pinged when one is listed. One of them may lie, and another be in the same lost rack.
-pub const CONTROL_PINGS: usize = 3;
-/// A node that has failed itself puts a silent peer out after this long, even if no approver has missed that peer. It is
-/// longer than a peer takes to dial again and be heard.
-pub const OWN_FAILURE_MS: Millis = 5000;
-/// The same while it sits out, when its own network may hold an answer up for this long. A sound peer that it had left out
-/// would have to wait for it in turn.
-pub const SITTING_OUT_WAIT_MS: Millis = 15_000;
-/// A peer that has ignored a copy's questions stays out for this long after the copy last said so.
-pub const IGNORING_MS: Millis = 1000;
 /// A node that is stopping waits at most this long for its peers to go on without it.
 pub const SIT_OUT_MS: Millis = 2 * SILENT_AFTER_MS;
 /// Status needs no more than these to show that a node is busy.
@@ -285,20 +204,6 @@ pub const HOT_RANGES_LISTED: usize = 8;
 
 // Leadership
 
-/// A node's cost is a mean over about this long. One stall, however long, leaves it just under [`SLOW_COST_MS`].
-pub const COST_WINDOW_MS: Millis = 10_000;
-/// A node is on probation from when its cost is this much, and so many times the usual one, until it is half that.
-/// When all are slow, moving leadership would only add to the load.
-pub const SLOW_COST_MS: Millis = 10;
-pub const SLOW_COST_FACTOR: Millis = 4;
-/// After a peer has taken much of the loop's time, waits are put down to it for this long. Its effect on round trips lingers.
-pub const DEMANDING_PEER_MS: Millis = 500;
-/// How long after a probation a node is given no range just to even out the load, by the number of its relapses. Those are
-/// forgotten once it has then been well for [`RELAPSE_MEMORY_MS`].
-pub const UNSETTLED: Backoff = Backoff { first_ms: 600_000, most_ms: 7_200_000 };
-pub const RELAPSE_MEMORY_MS: Millis = 600_000;
-/// The cost while any router complains. Probation outlasts one complaint by 4 s, and many by up to 18 s.
-pub const UNREACHED_COST_MS: Millis = 30;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
 pub const STEADY_MS: Millis = 1000;
 /// A leader gives up if one voter has held up an entry for this long. A silent voter is left out in under half of that.
@@ -331,12 +236,6 @@ pub const REVIVED_WITHIN_MS: Millis = 4_000;
 pub const BUSY_ONE_IN: u64 = 1000;
 /// Time enough for a leader's wish to split to become an order.
 pub const BUSY_FOR_MS: Millis = 60_000;
-/// Statements gather for this long, since every process will verify each signed batch.
-pub const STATEMENT_SPACING_MS: Millis = 500;
-/// A large cluster spaces them further, so that all its nodes together sign one batch in this time.
-pub const SPACING_MS_PER_MEMBER: Millis = 3;
-/// A node with moves under way waits this long, or up to twice that, to tell of them all under one signature.
-pub const GATHER_MS_PER_MEMBER: Millis = 8;
 /// What the map still does not show is repeated after this many spacings, or up to twice that.
 pub const SPACINGS_PER_REPEAT: Millis = 4;
 pub const STATEMENTS_PER_BATCH: usize = 256;
@@ -513,14 +412,6 @@ pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
 pub const SWEEP_BYTES: Rate = Rate { per_s: 16 << 20, burst: 1 << 20 };
 /// Spreads the elections that follow a node's return, so that they do not delay clients.
 pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
-/// A move takes dozens of messages, and every member replays it. Thousands that start in one instant would
-/// swamp the network, so in a cluster of more members than these a leader has only a few starting, and the fewest if it is busy.
-pub const UNPACED_MEMBERS: u64 = 64;
-pub const STARTING_MOVES: std::ops::RangeInclusive<u64> = 4..=12;
-/// In a cell it has up to this many times as many. An idle leader then starts all of a lost node's repairs together.
-pub const MOST_SHARING_MOVES: u64 = 8;
-/// A move counts among those until it ends, or for this long if it is stuck.
-pub const STARTING_MS: Millis = 4000;
 /// That of a range of this size counts only until it has a learner. The destination's intake then sets the pace.
 pub const SLOW_TO_COPY_BYTES: u64 = 16 << 20;
 /// While a node leads this many orders, moves other than repairs start only one a second.
@@ -531,7 +422,6 @@ pub const IMAGE_BURST_MS: Millis = 50;
 /// later than a timer's usual slack. It has given up all that it will at 6 ms.
 pub const LOAD_PARTS: u64 = 16;
 pub const LATE_MS_PER_PART: f64 = 0.25;
-pub const LATE_TICKS: f64 = 8.0;
 pub const PROMPT_MS: f64 = 2.0;
 
 /// A tick moves a range's clock by at most this part of the time for which ids are kept, or else by the least.

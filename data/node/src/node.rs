@@ -157,7 +157,7 @@ impl Machine for Node {
 
     fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
         match event {
-            LinkEvent::Demanding => self.heartbeats.cost.note_demanding_peer(now.steady_ms),
+            LinkEvent::Demanding => self.heartbeats.own.cost.note_demanding_peer(now.steady_ms),
             _ => self.executor.env.chain.handle_link_event(now, peer, event),
         }
     }
@@ -215,7 +215,7 @@ impl Machine for Node {
         actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env.clock, &env.chain));
         self.teller.tick(
             replicas,
-            |node| self.heartbeats.approvers_hear(node),
+            |node| self.heartbeats.suspects.approvers_hear(node),
             env,
             &mut services.outgoing.out,
         );
@@ -228,11 +228,11 @@ impl Machine for Node {
             upkeep::tick_copies(executor);
         }
         if !self.unread.is_empty() {
-            self.heartbeats.cost.note_demanding_peer(now.steady_ms);
+            self.heartbeats.own.cost.note_demanding_peer(now.steady_ms);
         }
         self.unread.read(|from, notes, room| inbox::handle_notes(executor, from, notes, room));
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
-            self.heartbeats.cost.note_sync(now.steady_ms, took_ms);
+            self.heartbeats.own.cost.note_sync(now.steady_ms, took_ms);
         }
         restart::flush_starts(executor);
         for (from, batch) in self.unrecorded.release(&executor.env.starts) {
@@ -261,7 +261,7 @@ impl Machine for Node {
         services.wal.submit(now.steady_ms);
         env.local.sync_waiting_since = services.wal.waiting_since;
         services.store.start_reads();
-        self.heartbeats.cost.note_lookups(now.steady_ms, services.background.lookups);
+        self.heartbeats.own.cost.note_lookups(now.steady_ms, services.background.lookups);
         env.budgets.end_turn();
         fault.clone().map_or(Ok(()), Err)?;
         services.outgoing.drain_into(|peer| (env.starts.between(peer), env.local.beats.news_for(peer)), out);
@@ -317,7 +317,7 @@ impl Node {
     fn begin(&mut self, now: Now) {
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;
-        services.scheduler.begin_turn(now.steady_ms, self.heartbeats.cost.late_ms, env.peers.scale());
+        services.scheduler.begin_turn(now.steady_ms, self.heartbeats.own.cost.late_ms, env.peers.scale());
         env.local.piece_bytes = services.scheduler.piece_bytes(env.options.piece_bytes);
     }
 

@@ -8,6 +8,6 @@
 
 **Fix.** A probation begins only if the cost has not fallen since it was last judged.
 
-**Test.** `trouble_that_peers_shared_is_no_cause_once_it_is_over`, in `data/node/src/liveness/cost.rs`. It fails without the change, and also asks that a node which stays slow goes on probation. The case was not staged on real processes.
+**Test.** `trouble_that_peers_shared_is_no_cause_once_it_is_over`, in `data/liveness/src/cost.rs`. It fails without the change, and also asks that a node which stays slow goes on probation. The case was not staged on real processes.
 
 **Cost.** A node that gets better, but stays four times as slow as peers that got better at the same time, goes on probation only once its cost has stopped falling.

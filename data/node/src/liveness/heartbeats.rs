@@ -1,19 +1,16 @@
-//! Pings between nodes, and heartbeats to approvers.
+//! Turns pings, heartbeats and their answers into the events that liveness takes, and sends what it decides.
 
-use std::collections::BTreeMap;
-
+use countersign_liveness::alone::Outlook;
+use countersign_liveness::touch::{Setting, Touch};
+use countersign_liveness::{Condition, Peers, Suspects};
 use countersign_raft::Environment;
-use countersign_types::block::{Head, QUORUM};
+use countersign_types::block::Head;
 use countersign_types::rate::Bucket;
 use countersign_types::wire::health::{
     DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, Listing, NodeStats, Word,
 };
 use countersign_types::{Millis, Outbox, Peer, ProcessId, Quorums, Role, Signed};
 
-use super::alone::Outlook;
-use super::cost::Cost;
-use super::relapses::Relapses;
-use super::touch::Touch;
 use crate::env::Env;
 use crate::limits::*;
 use crate::storage::age::check_mark;
@@ -23,13 +20,8 @@ pub struct Heartbeats {
     due: Millis,
     /// The nodes that it last told approvers were cut off.
     long_cut_off: Vec<ProcessId>,
-    /// Each approver's latest suspects, in order, and when they came.
-    suspects: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
-    /// When each router last said that it cannot reach this node, which the node cannot see for itself: the links
-    /// that it dials still work.
-    complaints: BTreeMap<ProcessId, Millis>,
-    pub cost: Cost,
-    relapses: Relapses,
+    pub suspects: Suspects,
+    pub own: Condition,
     touch: Touch,
     /// This node's own, as its peers were last told, and since when.
     fitness: (Fitness, Millis),
@@ -57,6 +49,12 @@ pub struct Heard {
 /// Whether operators have put off the node's death, by this node's date.
 pub fn is_held(node: ProcessId, env: &Env) -> bool {
     env.chain.charter().member(node).is_some_and(|it| it.maintenance_until_ms > env.clock.unix_ms)
+}
+
+fn with_setting(env: &mut Env, then: impl FnOnce(&mut Peers, Setting)) {
+    let (me, now, started_at, charter) = (env.me, env.now(), env.local.started_at, env.chain.charter());
+    let is_dead = &|node| env.chain.map().is_dead(node);
+    then(&mut env.peers, Setting { me, now, started_at, charter, is_dead })
 }
 
 fn ping(node: ProcessId, env: &Env, out: &mut Outbox) {
@@ -91,22 +89,6 @@ fn note_word(from: ProcessId, mut word: Word, is_healthy: bool, env: &mut Env, o
 }
 
 impl Heartbeats {
-    /// When a quorum of approvers had last answered.
-    pub fn answered_at(&self) -> Option<Millis> {
-        let mut times: Vec<_> = self.suspects.values().map(|&(at, _)| at).collect();
-        times.sort_unstable();
-        times.into_iter().nth_back(QUORUM - 1)
-    }
-
-    /// Whether an honest approver hears `node`.
-    pub fn approvers_hear(&self, node: ProcessId) -> bool {
-        self.suspects.len() - self.accusers(node) >= ENOUGH_APPROVERS
-    }
-
-    fn accusers(&self, node: ProcessId) -> usize {
-        self.suspects.values().filter(|(_, suspects)| suspects.binary_search(&node).is_ok()).count()
-    }
-
     /// `None` if the sender's role may not send the message.
     pub fn handle(
         &mut self,
@@ -143,7 +125,7 @@ impl Heartbeats {
                 if is_own(nonce, env) && env.peers.time_answer(from.id, sent_ms, cost_ms, now) {
                     env.peers.hear(from.id, healthy, disk_full, now);
                     note_word(from.id, word, healthy, env, out);
-                    self.touch.note_answer(from.id, env);
+                    with_setting(env, |peers, it| self.touch.note_answer(from.id, peers, it));
                     let most_ms = if is_held(from.id, env) { 0 } else { env.limits().dead_after_ms };
                     env.peers.note_start(from.id, env.starts.between(from.id).to, most_ms);
                     env.local.memory.note_least(env.peers.note_pending(from.id, pending_bytes));
@@ -160,7 +142,7 @@ impl Heartbeats {
                     self.note_suspects(from.id, suspects, env);
                     env.peers.alone.note_approver();
                     env.peers.alone.claims.note_approver(from.id, now);
-                    self.touch.note_answer(from.id, env);
+                    with_setting(env, |peers, it| self.touch.note_answer(from.id, peers, it));
                 } else if let Some(mark) = &your_mark {
                     check_mark(from.id, mark, env);
                 }
@@ -197,8 +179,7 @@ impl Heartbeats {
             }
             (Role::Node, HealthMessage::Unreached { router, node }) => {
                 if node == env.me && env.role(router) == Some(Role::Router) {
-                    self.complaints.insert(router, now);
-                    self.cost.on_probation = true;
+                    self.own.note_complaint(router, now);
                     self.set_isolation(env.local.isolation.nodes.clone(), env);
                 }
                 Some(Heard::default())
@@ -209,7 +190,7 @@ impl Heartbeats {
             }
             (Role::Router | Role::Reader, HealthMessage::AskLease { session, asked_ms, waived }) => {
                 env.peers.alone.lessees.note((from.id, session), asked_ms, &waived, now);
-                env.peers.alone.follow(&env.local.untold, now);
+                env.peers.alone.follow(env.local.untold.nodes(), now);
                 let mut lease = Lease { asked_ms, listed: env.peers.alone.listed(now) };
                 if let Some(uncollected) = &env.starts.uncollected {
                     let Some(peers) = uncollected.peers() else { return Some(Heard::default()) };
@@ -232,20 +213,15 @@ impl Heartbeats {
             healthy: env.is_healthy(),
             disk_full: env.local.disk_full,
             isolation: env.local.isolation.clone(),
-            cost_ms: self.cost.told_ms(env.peers.least_round_trip_ms),
+            cost_ms: self.own.cost.told_ms(env.peers.least_round_trip_ms),
             pending_bytes: env.options.pending_bytes as u64,
             word: env.peers.alone.word_for(to.id, fitness),
         };
         out.send(to, pong);
     }
 
-    /// A stalled disk is no cause to sit out. The node can still note what its peers ask, and a liar could bring that about.
     fn own_fitness(&self, env: &Env) -> Fitness {
-        match (env.local.is_stopping, self.cost.sits_out) {
-            (true, _) => Fitness::Unfit,
-            (false, true) => Fitness::Slow,
-            (false, false) => Fitness::Fit,
-        }
+        self.own.fitness(env.local.is_stopping)
     }
 
     /// Whether this node could stop now without holding up its peers' writes, or has waited long enough for that.
@@ -279,7 +255,7 @@ impl Heartbeats {
     /// Decides which peers to go on without, and tells those whom this node's word concerns. Returns whether that has changed.
     fn tick_alone(&mut self, env: &mut Env, out: &mut Outbox) -> bool {
         let (now, own, patience_ms) = (env.now(), self.own_fitness(env), env.peers.patience(SILENT_AFTER_MS));
-        let approvers_miss = &|node| self.accusers(node) >= ENOUGH_APPROVERS;
+        let approvers_miss = &|node| self.suspects.approvers_miss(node);
         let able = if env.is_healthy() { own } else { Fitness::Unfit };
         let haste_ms = env.peers.haste_ms();
         let site = &|node| env.chain.charter().site(node);
@@ -288,7 +264,7 @@ impl Heartbeats {
         claims.quorums = Quorums::of(env.chain.charter());
         claims.find_away(patience_ms, || is_outnumbered(env), now);
         env.peers.alone.claims = claims;
-        env.peers.alone.follow(&env.local.untold, now);
+        env.peers.alone.follow(env.local.untold.nodes(), now);
         let mut alone = std::mem::take(&mut env.peers.alone);
         alone.tick(Outlook {
             me: env.me,
@@ -297,7 +273,7 @@ impl Heartbeats {
             patience_ms,
             haste_ms,
             approvers_miss,
-            approvers_hear: &|node| self.approvers_hear(node),
+            approvers_hear: &|node| self.suspects.approvers_hear(node),
             is_partner: &|node| env.peers.is_partner(node),
             site,
         });
@@ -326,27 +302,22 @@ impl Heartbeats {
     fn note_suspects(&mut self, approver: ProcessId, mut suspects: Vec<ProcessId>, env: &mut Env) {
         suspects.truncate(env.chain.charter().members.len());
         suspects.retain(|&node| node != env.me && env.role(node) == Some(Role::Node));
-        suspects.sort_unstable();
-        self.suspects.insert(approver, (env.now(), suspects));
-        let confirmed =
-            self.suspects[&approver].1.iter().filter(|&&node| self.accusers(node) >= ENOUGH_APPROVERS);
+        self.suspects.note(approver, suspects, env.now());
+        let confirmed = self.suspects.of(approver).iter().filter(|&&node| self.suspects.approvers_miss(node));
         confirmed.for_each(|&node| env.peers.probe(node));
     }
 
     /// If it changes, the ranges that this node leads may have a better leader.
     fn set_isolation(&mut self, nodes: Vec<ProcessId>, env: &mut Env) {
-        let (routers, on_probation) = (self.complaints.len() as u16, self.cost.on_probation);
-        let is_unsettled = self.relapses.is_unsettled(env.now(), on_probation, env.peers.scale().crowding())
-            || env.lacks_receipts();
-        let isolation =
-            Isolation { routers, on_probation, is_unsettled, nodes, ..env.local.isolation.clone() };
+        let mut isolation = Isolation { nodes, ..env.local.isolation.clone() };
+        self.own.describe(&mut isolation, &env.peers, env.now());
+        isolation.is_unsettled |= env.lacks_receipts();
         env.peers.has_changed |=
             std::mem::replace(&mut env.local.isolation, isolation) != env.local.isolation;
     }
 
     pub fn tick(&mut self, env: &mut Env, out: &mut Outbox) {
-        let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
-        self.cost.note_tick(env.now(), env.peers.network_ms(), unreached_ms);
+        self.own.tick(&env.peers, env.now());
         self.tick_alone(env, out);
         if let Some(uncollected) = &mut env.starts.uncollected {
             let approvers = env.chain.charter().with_role(Role::Approver);
@@ -369,15 +340,11 @@ impl Heartbeats {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
         env.peers.note_size(env.chain.map().serving_members(), charter.with_role(Role::Node).count() as u64);
-        self.touch.tick(env);
-        self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
+        with_setting(env, |peers, it| self.touch.tick(peers, it));
+        self.suspects.forget_old(now);
         // The next pong restores it. A node without partners gets none.
         env.peers.least_round_trip_ms /= 2;
-        self.complaints.retain(|_, at| now - *at < COMPLAINT_LAPSE_MS);
-        if self.complaints.is_empty() {
-            self.cost.judge(env.peers.usual_cost_ms);
-        }
-        self.cost.judge_promises(env.peers.usual_cost_ms);
+        self.own.judge(&env.peers, now);
         env.peers.alone.forget(|node| charter.role(node).is_none());
         if !env.peers.sites.iter().eq(charter.sites.values()) {
             env.peers.sites = charter.sites.values().cloned().collect();
@@ -385,14 +352,15 @@ impl Heartbeats {
         env.peers.note_the_gone(|node| env.chain.map().is_dead(node), |node| charter.role(node).is_none());
         // With no approvers to ask, any silent peer may be running, and the lead must go to a voter that hears it.
         let is_blind = env.peers.alone.claims.is_blind();
-        let is_running = |node| charter.role(node).is_some() && (is_blind || self.approvers_hear(node));
+        let is_running =
+            |node| charter.role(node).is_some() && (is_blind || self.suspects.approvers_hear(node));
         let cut_off = env.peers.find_cut_off(now, is_running);
         self.set_isolation(cut_off, env);
         let mut cut_off = env.local.isolation.nodes.clone();
         cut_off.retain(|&node| env.peers.is_long_cut_off(node, now) && !is_blind);
         env.peers.has_changed |= std::mem::replace(&mut self.long_cut_off, cut_off.clone()) != cut_off;
         for approver in charter.with_role(Role::Approver) {
-            let suspects = self.suspects.get(&approver).map_or(&[][..], |(_, suspects)| suspects);
+            let suspects = self.suspects.of(approver);
             let heartbeat = Heartbeat {
                 nonce: env.starts.id(),
                 head: env.chain.head(),

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use countersign_liveness::uncollected::Uncollected;
 use countersign_raft::Trust;
 use countersign_types::block::QUORUM;
 use countersign_types::disk::{Lsn, Progress};
@@ -14,7 +15,6 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Millis, Outbox, ProcessId, RangeId, Role};
 use serde::{Deserialize, Serialize};
 
-use super::uncollected::Uncollected;
 use crate::limits::ENOUGH_APPROVERS;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

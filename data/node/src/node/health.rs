@@ -50,7 +50,7 @@ impl Node {
         }
         keeping::tick(&mut self.executor);
         restart::note_recoveries(&mut self.executor, stats.is_some());
-        restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
+        restart::shut_out_the_silent(&mut self.executor, self.heartbeats.suspects.answered_at());
         let Executor { env, replicas, services, .. } = &mut self.executor;
         let shapes =
             replicas.all().flat_map(|it| it.state.raft.members().current().chain([it.state.shape()]));
@@ -61,7 +61,7 @@ impl Node {
         self.age.tick(&mut services.wal, env);
         review_rivals(replicas, stats.is_some(), env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
-        env.peers.alone.follow(&env.local.untold, now);
+        env.peers.alone.follow(env.local.untold.nodes(), now);
         if let Some(stats) = stats {
             self.heartbeats.beat(
                 self.age.mark(services.wal.synced, env),

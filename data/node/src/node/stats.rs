@@ -79,7 +79,7 @@ impl Node {
         (counted.oldest_lock_ms, counted.oldest_lock_ranges) = (oldest.0.unwrap_or(0), oldest.1);
         counted.snapshots = snapshot::gather(counted.snapshots);
         counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
-        let (cost, now) = (&self.heartbeats.cost, env.now());
+        let (cost, now) = (&self.heartbeats.own.cost, env.now());
         NodeStats {
             counted_at_ms: now,
             disk_full: env.local.disk_full,

@@ -1,6 +1,7 @@
 //! A node and its copies as the runtime and outside checks see them.
 
 use countersign_chain::ChainClient;
+use countersign_liveness::touch;
 use countersign_raft::{Index, Position, Term};
 use countersign_types::dispute::Dispute;
 use countersign_types::order::Shape;
@@ -11,7 +12,6 @@ use super::Node;
 use crate::env::Env;
 use crate::executor::Executor;
 use crate::limits::LAPSE_MS;
-use crate::liveness::touch;
 use crate::replica::copy::Replica;
 use crate::transfer::single_source;
 

@@ -10,10 +10,6 @@ use countersign_types::{ProcessId, RangeId};
 pub struct Untold(BTreeSet<(ProcessId, RangeId)>);
 
 impl Untold {
-    pub fn includes(&self, node: ProcessId) -> bool {
-        self.first_from(node) == Some(node)
-    }
-
     pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {
         let next = |node: &ProcessId| self.first_from(ProcessId(node.0.checked_add(1)?));
         std::iter::successors(self.first_from(ProcessId(0)), next)

@@ -5,11 +5,11 @@
 
 use std::collections::VecDeque;
 
+use countersign_liveness::Scale;
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::{Millis, RangeId};
 
 use crate::limits::*;
-use crate::scale::Scale;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {

@@ -9,7 +9,7 @@
 //! - The peer answers pings, but not what a copy here asks of it.
 //!
 //! The peer may still be answering reads. So the node first *lists* it in the leases that it gives routers, until every
-//! earlier lease has run out or been [waived](super::lessees). It stays listed until it is back, and has been told of all that passed without it.
+//! earlier lease has run out or been waived. It stays listed until it is back, and has been told of all that passed without it.
 //!
 //! Meanwhile it [claims](super::claims) the peer at the approvers, which let only one of the two go on.
 //! A node that has itself just failed is likely to be out at its peer, and so waits for approvers to miss that peer too.
@@ -23,7 +23,6 @@ use countersign_types::{Millis, ProcessId};
 use super::claims::Claims;
 use super::lessees::Lessees;
 use crate::limits::*;
-use crate::trust::untold::Untold;
 
 /// What there is to know about a peer that is anything but present and fit.
 #[derive(Default)]
@@ -183,10 +182,13 @@ impl Alone {
     }
 
     /// Keeps a peer listed for as long as any copy has something to tell it.
-    pub fn follow(&mut self, untold: &Untold, now: Millis) {
-        untold.nodes().for_each(|node| self.pairs.entry(node).or_default().is_owed_news = true);
-        for (&node, pair) in &mut self.pairs {
-            pair.is_behind = untold.includes(node);
+    pub fn follow(&mut self, untold: impl Iterator<Item = ProcessId>, now: Millis) {
+        self.pairs.values_mut().for_each(|pair| pair.is_behind = false);
+        for node in untold {
+            let pair = self.pairs.entry(node).or_default();
+            (pair.is_owed_news, pair.is_behind) = (true, true);
+        }
+        for pair in self.pairs.values_mut() {
             if pair.is_owed_news && !pair.is_out && !pair.is_behind {
                 (pair.is_owed_news, pair.changed_at) = (false, Some(now));
             }

@@ -2,7 +2,7 @@
 //!
 //! A node *claims* a peer at every approver before it puts that peer out, and until it has told the peer of all that
 //! passed meanwhile. An approver *grants* the claim unless the peer is a *rival*, whose own claim came first, or has left
-//! [deposits](crate::trust::depositing) that the node has yet to collect. It takes a [quorum](Quorums), and any two of those meet.
+//! deposits that the node has yet to collect. It takes a [quorum](Quorums), and any two of those meet.
 //!
 //! If two claim at once, the one that [ranks](Rank) lower withdraws. It backs nothing in their ranges until the two hear each
 //! other, or approvers lose the other node. No time ends that wait.
