@@ -22,6 +22,22 @@ The price is that the dealer is part of the rules. A test pins the hash of 1,800
 
 We first meant the rules to demand 12 nodes and six racks. But one node in a new sixth rack would then have made every other cell unfit. So spare racks are demanded only where there are enough for all. The least size is three more than the copies, which also lets the simulator draw cells.
 
+### Which racks meet
+
+The first dealer went round the cells, rack after rack. With 30 racks of 15 nodes, every even rack then met every other even rack in 15 cells, and no odd rack at all. [At full size](../measurements/450-nodes-in-cells.md) only 70 of 145 machines repaired a lost rack.
+Now a node joins, among cells of one size, the racks that its own has met least. Each entry is for the worst rack to lose: the racks that share its repair, and the most nodes that do so in one of them.
+
+| Nodes and racks | An even share | Round the cells | **Racks met least** | Then swaps that lower the sum of squares |
+|---|---|---|---|---|
+| 450 in 30 | 29, 7.2 | 14, 15 | **28, 8** | 29, 9 to 10 |
+| 1,000 in 40 | 39, 8.9 | 27, 24 | **38, 12** | 39, 11 to 12 |
+| 450 in 45 | 44, 3.2 | 14, 10 | **42, 6** | 42, 6 |
+| 450 in 90 | 70, 1 | 14, 5 | **54, 5** | 56, 3 |
+| 1,000 in 100 | 99, 1.4 | 26, 10 | **79, 4** | 82 to 84, 4 |
+
+These come from a sketch of the dealer, and a test holds the real one to the first three rows. Swaps gain little, lose on the first row, and would cost every process a search at each amendment.
+With three nodes to a machine, 117 to 134 machines of 145 now take part. On 6 to 23 of them all three nodes still do, since the charter does not know machines.
+
 ## Counting within a cell
 
 | A cell's ranges are counted | Verdict |

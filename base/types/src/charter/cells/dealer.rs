@@ -67,10 +67,23 @@ impl<'a> Dealer<'a> {
         dealer.finish()
     }
 
-    /// Each node fills a vacancy, or joins the cell that has least of its site, and then of its rack.
+    /// For each rack, how often a node of it shares a cell with one of these racks. A lost node is repaired by its cell, so
+    /// racks that meet in many cells do much of each other's repair, and leave the other racks idle.
+    fn meetings(&self, racks: &[usize]) -> Vec<usize> {
+        let mut meetings = vec![0; self.stock.rack_count()];
+        for hand in &self.hands {
+            let met = hand.active.iter().filter(|node| racks.contains(&node.rack)).count();
+            hand.active.iter().for_each(|node| meetings[node.rack] += met);
+        }
+        meetings
+    }
+
+    /// Each node fills a vacancy, or joins the cell that has least of its site, and then of its rack. Among cells of one
+    /// size it joins the racks that its own has met least.
     fn join(&mut self, mut nodes: Vec<Node>) {
         nodes.sort_unstable_by_key(|node| (node.site, node.rack, Reverse(node.weight), node.id));
         for node in nodes {
+            let meetings = self.meetings(&[node.rack]);
             let rank = |hand: &&mut Hand| {
                 let weight: u64 = hand.active.iter().map(|node| node.weight).sum();
                 (
@@ -78,6 +91,7 @@ impl<'a> Dealer<'a> {
                     hand.in_site_of(&node),
                     hand.on_rack_of(&node),
                     hand.active.len(),
+                    hand.active.iter().map(|other| meetings[other.rack]).sum::<usize>(),
                     weight,
                 )
             };
@@ -137,11 +151,12 @@ impl<'a> Dealer<'a> {
         let number = after_last.or_else(|| (1..=u16::MAX).find(is_free)).unwrap_or_default();
         let mut new = Hand { number, ..Hand::default() };
         while new.active.len() < size {
+            let meetings = self.meetings(&Vec::from_iter(new.active.iter().map(|node| node.rack)));
             let rank = |&(from, node): &(usize, Node)| {
                 let of_its_site = (new.in_site_of(&node) << 16) / self.stock.sites[node.site];
                 // A second newcomer from one rack is better than a node that must give up its copies, and a third is not.
                 let cost = 2 * new.on_rack_of(&node) + 3 * usize::from(!self.unsettled.contains(&node.id));
-                (of_its_site, cost, self.reluctance(from, &node))
+                (of_its_site, cost, self.reluctance(from, &node, meetings[node.rack]))
             };
             let spare = self.nodes().filter(|&(from, _)| self.hands[from].active.len() > size);
             let Some((from, node)) = spare.min_by_key(rank) else { break };
@@ -156,11 +171,12 @@ impl<'a> Dealer<'a> {
         self.hands.iter().enumerate().flat_map(|(at, hand)| hand.active.iter().map(move |&node| (at, node)))
     }
 
-    /// The node to move first has no copies in its cell yet, and leaves the most of its kind behind.
-    fn reluctance(&self, from: usize, node: &Node) -> impl Ord + use<> {
+    /// The node to move first has no copies in its cell yet, leaves the most of its kind behind, and has had the fewest
+    /// [meetings](Self::meetings) with the racks that it would join.
+    fn reluctance(&self, from: usize, node: &Node, meetings: usize) -> impl Ord + use<> {
         let hand = &self.hands[from];
-        let left = (hand.in_site_of(node), hand.active.len(), hand.on_rack_of(node), node.id);
-        (!self.unsettled.contains(&node.id), Reverse(left))
+        let left = (hand.in_site_of(node), hand.active.len(), hand.on_rack_of(node));
+        (!self.unsettled.contains(&node.id), Reverse(left), meetings, Reverse(node.id))
     }
 
     /// A cell that lacks something borrows a node, if both cells together then lack less. Otherwise it is dissolved. One cell
@@ -176,7 +192,8 @@ impl<'a> Dealer<'a> {
                 with < lacks[to] && with.and(needs.lack(&Vec::from_iter(rest))) < lacks[to].and(lacks[from])
             };
             let offers = self.nodes().filter(|&(from, _)| from != to).filter(helps);
-            match offers.min_by_key(|(from, node)| self.reluctance(*from, node)) {
+            let meetings = self.meetings(&Vec::from_iter(self.hands[to].active.iter().map(|node| node.rack)));
+            match offers.min_by_key(|(from, node)| self.reluctance(*from, node, meetings[node.rack])) {
                 Some((from, node)) => {
                     self.hands[from].active.retain(|other| *other != node);
                     self.hands[to].active.push(node);

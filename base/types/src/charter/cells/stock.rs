@@ -67,6 +67,10 @@ impl Stock {
         cell.nodes.iter().filter_map(|id| self.active.get(id).copied()).collect()
     }
 
+    pub fn rack_count(&self) -> usize {
+        self.racks.len()
+    }
+
     pub fn least_size(&self) -> usize {
         least_cell_size(self.copies)
     }

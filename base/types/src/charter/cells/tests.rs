@@ -61,6 +61,35 @@ fn a_cells_nodes_stand_in_different_racks_where_there_are_enough() {
     }
 }
 
+/// For the worst rack to lose: the part of the other racks that could share its repair and do, in percent, and by how
+/// many nodes the busiest of them passes an even share.
+fn spread_of_repair(charter: &Charter) -> (usize, usize) {
+    let stock = Stock::of(charter);
+    let cells = Vec::from_iter(charter.cells().iter().map(|cell| stock.active_in(cell)));
+    let spread = |lost: usize| {
+        let mut helpers = vec![0; stock.rack_count()];
+        let hit = cells.iter().filter(|cell| cell.iter().any(|node| node.rack == lost));
+        hit.flatten().filter(|node| node.rack != lost).for_each(|node| helpers[node.rack] += 1);
+        let (all, others) = (helpers.iter().sum::<usize>(), helpers.len() - 1);
+        let used = helpers.iter().filter(|&&nodes| nodes > 0).count();
+        (100 * used / all.min(others), helpers.into_iter().max().unwrap() - all.div_ceil(others))
+    };
+    (0..stock.rack_count()).map(spread).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap()
+}
+
+#[test]
+fn a_lost_racks_repair_is_spread_over_the_other_racks() {
+    let shapes = [(450, 30, 0), (1_000, 40, 0), (450, 45, 0), (600, 20, 0), (900, 60, 3), (960, 64, 2)];
+    for (nodes, racks, sites) in shapes {
+        let (used, excess) = spread_of_repair(&cluster(nodes, racks, sites));
+        assert!(used >= 90 && excess <= 4, "{nodes} nodes in {racks} racks: {used}%, {excess}");
+    }
+    // The new racks form cells among themselves, so only half of all racks can help.
+    let doubled = amended(&cluster(450, 30, 0), |it| (0..450).for_each(|node| add(it, 30 + node % 30, 0)));
+    let (used, excess) = spread_of_repair(&doubled);
+    assert!(used >= 45 && excess <= 6, "{used}%, {excess}");
+}
+
 #[test]
 fn a_replacement_or_a_node_for_every_cell_changes_no_weight() {
     let was = amended(&cluster(90, 15, 0), |it| add(it, 0, 0));
@@ -180,5 +209,5 @@ fn any_amendment_leaves_fit_cells_and_the_same_ones_in_every_release() {
             all = Hash::of("test", &(all, charter.cells()));
         }
     }
-    assert_eq!(all.to_string(), "3b9464274e9c00be58e425eacbbe7c79b2edb5592b05ace7b9da5a57dff602ee");
+    assert_eq!(all.to_string(), "f89117693ee08a9af15e071e1aa96659bb28f08df2632d55ede49d7e104e52bd");
 }
