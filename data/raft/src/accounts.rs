@@ -165,9 +165,8 @@ pub(crate) struct Accounts {
     pub foreign: Index,
     /// It is a voter in the committed membership, and in the latest unless it leads. Only then does it back answers.
     pub is_voter: bool,
-    /// It has been that since it started. One that has left may have backed answers, as no learner has.
-    pub has_voted: bool,
-    /// The entry that makes it a voter, or removes it. It gets past that only behind two other voters.
+    /// From this entry on it only follows what two other voters have passed. That is the one that removes it, or the very
+    /// first for a learner: no voter owes a learner word of what it has passed, so notes would not keep a liar from misleading it.
     pub turning_point: Option<Index>,
     /// Its log is as it was at its start through here, which is the doubt of each new account.
     pub inherited: Index,
@@ -565,10 +564,6 @@ impl Accounts {
         let entrusted =
             entrusted.and_then(|link| if is_lost(&link) { log.link_at(account.doubt) } else { Some(link) });
         let asked = log.link_at(self.asked).filter(|_| self.asked > self.passed.at.index);
-        // A learner has backed no answer. It could never be elected to hand on what a liar has given to it alone.
-        if Some(self.passed.at.term) <= self.pardoned_in && !self.has_voted && self.turning_point.is_none() {
-            return Claim { asked, has_forgotten: !account.is_met, ..Claim::default() };
-        }
         // A later link of its own log would not stand for one that the log lacks.
         let recalled = account.recalled.as_deref().copied();
         // The other cannot refuse a deposit, as it can a note.

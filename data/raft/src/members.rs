@@ -93,11 +93,10 @@ impl<C: Change> Members<C> {
         (self.committed..=self.changes.len()).map(|changes| self.after(changes))
     }
 
-    /// The first uncommitted entry that makes the seat a voter if it is none, or removes it if it is one.
-    pub(crate) fn turning_point(&self, seat: Seat) -> Option<Index> {
-        let is_voter = self.committed().voters.contains(&seat);
-        let turns = |(_, change): &&(Index, C)| change.shape().voters.contains(&seat) != is_voter;
-        self.changes[self.committed..].iter().find(turns).map(|(index, _)| *index)
+    /// The first uncommitted entry after which the seat is no voter.
+    pub(crate) fn removal_of(&self, seat: Seat) -> Option<Index> {
+        let removes = |(_, change): &&(Index, C)| !change.shape().voters.contains(&seat);
+        self.changes[self.committed..].iter().find(removes).map(|(index, _)| *index)
     }
 
     pub fn includes(&self, seat: Seat) -> bool {

@@ -338,9 +338,8 @@ impl<C: Change> Raft<C> {
         // A copy that joins may have been kept from entries that the old voters passed without asking it. Routers with
         // an old map would believe one that has left, but a leader's answers need followers anyway.
         let was_voter = members.committed().voters.contains(me);
-        accounts.turning_point = members.turning_point(*me).filter(|_| !(leads && was_voter));
-        accounts.is_voter = was_voter && accounts.turning_point.is_none();
-        accounts.has_voted |= was_voter;
+        accounts.turning_point = if was_voter { members.removal_of(*me).filter(|_| !leads) } else { Some(1) };
+        accounts.is_voter = accounts.turning_point.is_none();
     }
 
     /// Promises the other followers its log through this entry of the present term. Its disk must have that, or a crash

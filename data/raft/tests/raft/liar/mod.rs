@@ -208,6 +208,17 @@ fn a_voter_that_has_left_still_claims_what_it_passed_once_the_liar_is_revoked() 
     assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "{outcome:?}");
 }
 
+/// Its disk then shows no more than that it is no voter, as a learner's does.
+#[test]
+fn so_it_does_after_a_restart() {
+    let seed = 8_589_946_866;
+    for details in 0..32 {
+        let ending = [Event::Sync, Event::Restart].map(|event| (event, details));
+        let outcome = outcome(Cast::Move, seed, &[&range::plan(seed)[..], &ending].concat(), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "{details}: {outcome:?}");
+    }
+}
+
 #[test]
 fn a_learner_that_has_left_a_voter_out_takes_no_history_that_could_replace_that_voters() {
     for seed in [5_919, 15_007] {
@@ -221,10 +232,13 @@ fn a_move_keeps_one_history_beside_a_liar() {
     run(Cast::Move, 0..5_000);
 }
 
+/// In each, the learner had applied what no voter had passed, and then stood as a witness or gave an image.
 #[test]
-#[should_panic(expected = "backs another history")]
-fn known_issue_a_liar_and_a_learner_replace_no_step_of_a_move_that_a_restarted_voter_has_passed() {
-    outcome(Cast::Move, 284_368_722_971, &range::plan(284_368_722_971), false).unwrap();
+fn a_liar_and_a_learner_replace_no_step_of_a_move_that_a_restarted_voter_has_passed() {
+    for seed in [284_368_722_971, 284_368_622_779, 9_499_940_115, 9_499_963_677, 9_499_965_920] {
+        let outcome = outcome(Cast::Move, seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "seed {seed}: {outcome:?}");
+    }
 }
 
 #[test]
