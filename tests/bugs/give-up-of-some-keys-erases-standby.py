@@ -34,7 +34,7 @@ with Cluster(**size, feeders=1) as source, Cluster(**size, port=6500, base_port=
         done = standby.cli("restore", "--give-up", *keys)
         print(done.stdout + done.stderr, end="")
     before = standby.conn()("GET", "{bob}:balance")
-    standby.cli("standby", "promote", *options)
+    standby.cli("standby", "promote", "--allow=unfenced", *options)
     after = standby.conn()("GET", "{bob}:balance")
     verdict(
         isinstance(before, Err) and after == b"30",

@@ -30,7 +30,7 @@ with Cluster(**SMALL, feeders=1) as first, Cluster(**SMALL, port=6500, base_port
         stored = slow.read_bytes()
         slow.unlink()
         os.mkfifo(slow)
-        promotion = c.spawn([BIN / "countersign", "standby", "promote", *options])
+        promotion = c.spawn([BIN / "countersign", "standby", "promote", "--allow=unfenced", *options])
         time.sleep(3)
         promotion.send_signal(signal.SIGINT)
         assert promotion.wait(10) != 0

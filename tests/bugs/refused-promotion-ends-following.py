@@ -26,7 +26,7 @@ with (
     piece = objects(source, "pieces")[-1]
     aside = piece.rename(source.scratch / "piece")
     if not os.environ.get("CONTROL"):
-        assert "--allow loss-after" in standby.cli("standby", "promote", *options).stderr
+        assert "--allow loss-after" in standby.cli("standby", "promote", "--allow=unfenced", *options).stderr
     aside.rename(piece)
     follower = standby.spawn([BIN / "countersign", "standby", "follow", *options])
     time.sleep(5)

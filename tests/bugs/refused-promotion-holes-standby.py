@@ -55,7 +55,12 @@ with (
     shutil.copytree(archive, mirror)
     for piece in begun, objects(source, "pieces")[-1]:
         (mirror / piece.relative_to(archive)).unlink()
-    from_mirror = ("standby", "promote", *[mirror if it == archive else it for it in options])
+    from_mirror = (
+        "standby",
+        "promote",
+        "--allow=unfenced",
+        *[mirror if it == archive else it for it in options],
+    )
     advice = re.search(r"--allow torn-at-\d+", said := standby.cli(*from_mirror).stderr)
     assert advice or "is damaged" in said, said
     if advice and not os.environ.get("CONTROL"):

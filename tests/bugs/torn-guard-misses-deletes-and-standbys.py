@@ -31,7 +31,7 @@ with contextlib.ExitStack() as stack:
         options = make_standby(source, c)
         assert source.conn()("ATOMIC", "ADJUST", "{alice}", -30, "ADJUST", "{bob}", 30) == [70, 130]
         archive_all(source)
-        must(c.cli("standby", "promote", *options))
+        must(c.cli("standby", "promote", "--allow=unfenced", *options))
         assert c.conn()("DEL", "{alice}") == 1
     else:
         assert c.conn()("ONCE", "close-1", "DEL", "{alice}", "{bob}") == 2

@@ -181,7 +181,7 @@ impl Command {
 
 fn check_fence(is_unfenced: bool, allowed: &Allowed) -> Result<()> {
     let reason = "the first cluster runs and is not fenced, so it may acknowledge writes that this one will never get; \
-                  sign and submit `countersign draft fence` there, and then promote with --after";
+                  sign and submit `countersign draft fence` there while its feeders run, or stop all its nodes";
     allowed.check(is_unfenced.then(|| Slip::new(UNFENCED, reason)).as_slice()).context("nothing was promoted")
 }
 
@@ -281,8 +281,11 @@ impl Standby<'_> {
         };
         let is_unfenced = match &awaited {
             Some(awaited) => awaited.fence == Fence::Off,
-            // Damage to the archive is reported when its turn comes.
-            None => !allowed.has(UNFENCED) && self.archive.is_taking_writes().await.unwrap_or(false),
+            None if allowed.has(UNFENCED) => false,
+            None => {
+                let fence = self.archive.fence_if_alive(&self.args.feed_signed_by).await;
+                fence.is_some_and(|it| it != Fence::Holds)
+            }
         };
         check_fence(is_unfenced, allowed)?;
         let mut reached = self.take_over(PROMOTING).await?;

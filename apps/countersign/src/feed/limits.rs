@@ -75,8 +75,10 @@ pub const MAX_EARLY_MS: Millis = 2 * BEAT_MS;
 /// A planned switch gives up if a manifest is this late. It waits less if the dates suggest that the feeders were stopped on purpose.
 pub const MANIFEST_WITHIN: Duration = Duration::from_secs(120);
 pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(20);
-/// A cluster that takes writes archives a beat this often. A promotion just after its loss waits that long to see none.
-pub const BUSY_BEAT_WITHIN: Duration = Duration::from_secs(2);
+/// A cluster that runs shows that this soon. A promotion after its loss waits that long to see nothing.
+pub const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_secs(3);
+/// Spread over the charter. Each takes a thread.
+pub const NODES_ASKED: usize = 64;
 /// Well within the time for which an alert counts in `health`.
 pub const REPORT_PLAIN_EVERY: Duration = Duration::from_secs(120);
 /// A message offers no more beats than this to choose from.

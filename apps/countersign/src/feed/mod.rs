@@ -13,6 +13,7 @@
 //! | `pieces/NUMBER-HASH` | About 2 MiB of one feeder's records, compressed. If encrypted, it is an age file |
 //! | `claims/TERM` | Nothing. The feeder with the highest adds the manifests |
 //! | `places/HASH` | Nothing. Feeders have written the archive in that place |
+//! | `hosts` | The nodes' addresses and keys, by which a promotion finds out whether they still run |
 //! | `work/NUMBER/` | The beat that is being written, and the one from which feeders go on after a restart |
 
 pub(crate) mod archive;
@@ -29,7 +30,7 @@ mod prune;
 pub(crate) mod server;
 pub(crate) mod signed;
 pub(crate) mod streams;
-mod switch;
+pub(crate) mod switch;
 mod term;
 #[cfg(test)]
 pub(crate) mod tests;

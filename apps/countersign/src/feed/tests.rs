@@ -400,6 +400,7 @@ fn writer(archive: &Archive) -> (Writer, tokio::sync::mpsc::UnboundedReceiver<No
         streams: Streams::new(open(archive.vault.store.clone())).into(),
         feeders: tokio::sync::watch::channel(vec![signer.key.public()]).1,
         ended_keys: tokio::sync::watch::channel(Vec::new()).1,
+        hosts: tokio::sync::watch::channel(Default::default()).1,
         signer,
         share: countersign_types::feed::Share { index: 1, count: 2 },
         recipients: Vec::new(),

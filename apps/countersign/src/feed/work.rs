@@ -77,12 +77,20 @@ pub fn receipt_name(order_name: &str, index: u32) -> String {
     format!("{order_name}.{index}")
 }
 
-/// During a long beat the first feeder keeps changing this object, so that a spare does not take over.
-pub fn busy_name(number: u64) -> String {
+/// Between manifests the first feeder keeps changing this object, so that neither a spare nor a standby takes over.
+fn busy_name(number: u64) -> String {
     format!("{}/busy", folder(number))
 }
 
 impl Archive {
+    pub async fn show_work(&self, number: u64) {
+        _ = self.vault.write(&busy_name(number), countersign_credentials::random::<8>().to_vec()).await;
+    }
+
+    pub async fn sign_of_work(&self, number: u64) -> Option<bytes::Bytes> {
+        self.vault.read(&busy_name(number), 64).await.unwrap_or_default()
+    }
+
     pub async fn order(&self, name: &str) -> Result<Option<(Opened<Order>, Hash)>> {
         let join = |(Opened { value: Witnessed(mut value, witnesses), cluster, signer }, hash)| {
             Arc::make_mut(&mut value.cut).witnesses = witnesses;

@@ -28,6 +28,7 @@ use super::manifest::{self, Manifest, Share};
 use super::pieces::Packer;
 use super::signed::Signer;
 use super::streams::Streams;
+use super::switch::{HOSTS, Hosts};
 use super::term::{Displaced, Term};
 use super::work::{self, Order, Receipt};
 use crate::output::SpanText;
@@ -55,6 +56,7 @@ pub struct Writer {
     pub feeders: watch::Receiver<Vec<PublicKey>>,
     /// Those that they have lost.
     pub ended_keys: watch::Receiver<Vec<PublicKey>>,
+    pub hosts: watch::Receiver<Hosts>,
     pub share: feed::Share,
     pub recipients: Vec<String>,
     /// A file with the number and the hash of the last manifest that this feeder has added.
@@ -139,7 +141,7 @@ impl Writer {
         let (mut seen, mut since) = (None, Instant::now());
         while since.elapsed() < TAKE_OVER_AFTER {
             let number = self.streams.newest.borrow().as_ref().map_or(0, |it| it.number + 1);
-            let busy = self.archive().vault.read(&work::busy_name(number), 64).await.unwrap_or_default();
+            let busy = self.archive().sign_of_work(number).await;
             if seen.replace((number, busy.clone())) != Some((number, busy)) {
                 since = Instant::now();
             }
@@ -152,8 +154,7 @@ impl Writer {
         loop {
             tokio::time::sleep(SHOW_BUSY_EVERY).await;
             if waits_since.get().is_none_or(|it| it.elapsed() < SHOW_BUSY_EVERY) {
-                let random = countersign_credentials::random::<8>().to_vec();
-                _ = self.archive().vault.write(&work::busy_name(number), random).await;
+                self.archive().show_work(number).await;
             }
         }
     }
@@ -201,7 +202,13 @@ impl Writer {
             false => first?,
         });
         archive.note_place().await?;
+        let mut hosts = self.hosts.clone();
+        hosts.mark_changed();
         loop {
+            if hosts.has_changed()? {
+                let signed = self.signer.sign(&*hosts.borrow_and_update());
+                archive.vault.write(HOSTS, signed).await?;
+            }
             let (cut, number) = (events.next_cut().await?, term.next_number());
             let from = last.replace(cut.clone()).unwrap_or_else(|| cut.clone());
             let busy_from = (!cut.is_idle_since(&from)).then_some(&from);
@@ -217,6 +224,7 @@ impl Writer {
                 ensure!(own.pieces.is_empty() && own.gaps.is_empty(), "an idle beat has records");
                 // One that has displaced it waits until it begins no more beats.
                 term.check().await?;
+                archive.show_work(number).await;
                 continue;
             };
             let manifest = Manifest {

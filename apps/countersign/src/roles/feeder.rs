@@ -35,6 +35,7 @@ use crate::feed::limits::{BEAT_MS, REPORT_PLAIN_EVERY};
 use crate::feed::server::Server;
 use crate::feed::signed::Signer;
 use crate::feed::streams::Streams;
+use crate::feed::switch::Hosts;
 use crate::feed::writer::{Note, Writer};
 
 #[derive(Debug, clap::Args)]
@@ -103,14 +104,15 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     }
     let streams = Arc::new(Streams::new(archive));
     share_with_group(&args.to);
-    let (feeders, ended_keys) = Default::default();
-    trust_feeders(&streams, [&feeders, &ended_keys], &feeder);
+    let (feeders, ended_keys, hosts) = Default::default();
+    trust_feeders(&streams, [&feeders, &ended_keys], &hosts, &feeder);
     let ((tell, notes), waker) = (mpsc::channel(), network.waker());
     let writer = Writer {
         streams: streams.clone(),
         signer: Signer { cluster: me.cluster, key: me.key.clone() },
         feeders: feeders.subscribe(),
         ended_keys: ended_keys.subscribe(),
+        hosts: hosts.subscribe(),
         share,
         recipients,
         reached: args.process.folder.data_dir.join("archived"),
@@ -149,7 +151,7 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
         }
         if !Arc::ptr_eq(&charter, feeder.charter()) {
             charter = feeder.charter().clone();
-            trust_feeders(&streams, [&feeders, &ended_keys], &feeder);
+            trust_feeders(&streams, [&feeders, &ended_keys], &hosts, &feeder);
         }
         if let Some((server, serving, records)) = &mut server {
             if reload_wanted.take() {
@@ -210,7 +212,12 @@ fn pass_on(feeder: &mut Feeder, events: &mut Option<tokio::sync::mpsc::Sender<Ev
 }
 
 /// Old manifests stay, whatever becomes of their feeders' keys and of their places in the charter.
-fn trust_feeders(streams: &Streams, [present, ended]: [&watch::Sender<Vec<PublicKey>>; 2], feeder: &Feeder) {
+fn trust_feeders(
+    streams: &Streams,
+    [present, ended]: [&watch::Sender<Vec<PublicKey>>; 2],
+    hosts: &watch::Sender<Hosts>,
+    feeder: &Feeder,
+) {
     let (charter, lineage) = (feeder.charter(), feeder.router.chain().ledger().lineage());
     let ever =
         BTreeSet::from_iter((0..=charter.number).flat_map(|number| lineage.as_of(number).feeders.clone()));
@@ -225,6 +232,7 @@ fn trust_feeders(streams: &Streams, [present, ended]: [&watch::Sender<Vec<Public
     streams.archive.trusted.set(lineage.cluster(), keys);
     let serving = charter.serving().filter(|(id, _)| charter.feeders.contains(id));
     present.send_replace(serving.map(|(_, member)| member.key).collect());
+    hosts.send_if_modified(|hosts| std::mem::replace(hosts, Hosts::of(charter)) != *hosts);
 }
 
 fn serve(

@@ -80,7 +80,8 @@ fn a_standby_balances_after_its_primary_is_lost_and_takes_each_missing_payment_o
             (standby, options, [first, second])
         });
     let beat =
-        standby.ask::<Value>(&["standby", "promote", &feed, &signer]).unwrap()["until"]["beat"].as_u64();
+        standby.ask::<Value>(&["standby", "promote", &feed, &signer, UNFENCED]).unwrap()["until"]["beat"]
+            .as_u64();
     assert_fails(standby.ask(&["standby", "follow", &feed, &signer]), "has been promoted");
     source.restart(&["feeder1"]);
     let mut consumer = Consumer::new(&source);
@@ -135,7 +136,7 @@ fn switch_after_writes_to_one_range(to: &str, from: &str) {
     );
 
     let stranger = format!("--feed-signed-by={}", countersign_credentials::generate_key().public());
-    assert_fails(standby.ask(&["standby", "promote", &feed, &stranger]), "not signed by that key");
+    assert_fails(standby.ask(&["standby", "promote", &feed, &stranger, UNFENCED]), "not signed by that key");
     call(&mut source.client(), "SET last 1");
     standby
         .ask::<Value>(&["standby", "promote", &feed, &signer, "--after", &spell(SystemTime::now()), UNFENCED])
@@ -188,9 +189,9 @@ fn writes_from_while_the_feed_was_off_leave_a_gap_at_which_everyone_stops() {
 
 /// Expects a refusal, and then allows the loss that it names.
 fn promote_with_loss(standby: &Cluster, feed: &str, signer: &str) {
-    let refusal = standby.ask::<Value>(&["standby", "promote", feed, signer]).unwrap_err();
+    let refusal = standby.ask::<Value>(&["standby", "promote", feed, signer, UNFENCED]).unwrap_err();
     let name = refusal.split_whitespace().find(|it| it.starts_with("loss-after-")).expect(&refusal);
-    standby.ask::<Value>(&["standby", "promote", feed, signer, "--allow", name]).unwrap();
+    standby.ask::<Value>(&["standby", "promote", feed, signer, "--allow", name, UNFENCED]).unwrap();
 }
 
 #[test]
@@ -296,9 +297,11 @@ fn a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one() {
 
 /// Expects a refusal, and then allows whatever that names.
 fn is_promoted_as_advised(standby: &Cluster, feed: &str, signer: &str) -> bool {
-    let refusal = standby.ask::<Value>(&["standby", "promote", feed, signer]).unwrap_err();
+    let refusal = standby.ask::<Value>(&["standby", "promote", feed, signer, UNFENCED]).unwrap_err();
     let name = refusal.split_whitespace().skip_while(|&it| it != "--allow").nth(1);
-    name.is_some_and(|it| standby.ask::<Value>(&["standby", "promote", feed, signer, "--allow", it]).is_ok())
+    name.is_some_and(|it| {
+        standby.ask::<Value>(&["standby", "promote", feed, signer, "--allow", it, UNFENCED]).is_ok()
+    })
 }
 
 #[test]
@@ -400,6 +403,31 @@ fn a_cluster_that_takes_writes_must_be_fenced_before_a_promotion_which_then_lack
 }
 
 #[test]
+fn a_quiet_cluster_stops_a_promotion_until_it_is_fenced_or_gone() {
+    for is_fenced in [false, true] {
+        let source = cluster(1, &["--feeders=1"]);
+        let (standby, [feed, signer]) = standby_of(&source);
+        let promote = || standby.ask::<Value>(&["standby", "promote", &feed, &signer]);
+        // As if its nodes could not be reached from the standby.
+        let (hosts, hidden) = (source.dir().join("feed/hosts"), source.scratch().join("hosts"));
+        _ = fs::rename(&hosts, &hidden);
+        assert_fails(promote(), "draft fence");
+        fs::rename(&hidden, &hosts).unwrap();
+        if is_fenced {
+            call(&mut source.client(), "INCR {bob}");
+            source.enact("fence");
+            eventually("it is promoted", promote);
+            assert_eq!(listing(&standby), listing(&source));
+        } else {
+            source.terminate(&["feeder1"]);
+            assert_fails(promote(), "draft fence");
+            source.kill(&source.with_role("node"));
+            promote().unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_follower_goes_on_after_a_promotion_that_died_undecided() {
     let source = cluster(1, &["--feeders=1"]);
     let (standby, options) = standby_of(&source);
@@ -413,7 +441,7 @@ fn a_follower_goes_on_after_a_promotion_that_died_undecided() {
     }
     call(&mut source.client(), "INCR {bob}");
     let _follower = follow(&standby, &options);
-    standby.ask::<Value>(&["standby", "promote", &options[0], &options[1]]).unwrap();
+    standby.ask::<Value>(&["standby", "promote", &options[0], &options[1], UNFENCED]).unwrap();
     assert_eq!(listing(&standby), listing(&source));
 }
 
