@@ -437,7 +437,7 @@ pub const RENEWED_WITHIN_MS: (Millis, Millis) = (10_000, 4);
 /// Every copy applies this and the bounds on ticks above, so they are part of the log's meaning.
 pub const SNAPSHOT_TICK_MS: Millis = 4000;
 
-/// A key or a right that an amendment takes away counts in entries for this long after the node has learned of that.
+/// What an amendment takes from a router or an operator counts in entries for this long after the node has learned of that.
 pub const LAPSE_MS: Millis = 10_000;
 /// A copy waits this long for a second voter to get an entry that it cannot check, before it does without the first.
 pub const SECOND_MS: Millis = 500;

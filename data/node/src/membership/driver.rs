@@ -306,7 +306,9 @@ impl Work {
         if let Ok(verified) = pending.finish() {
             self.pending = None;
             // A key that has consented may have been replaced since. Then it asks again.
-            let is_current = signers::check_step(copy.shape(), verified.change(), None, false, env).is_ok();
+            let present = signers::Present { sender: env.me, agrees: false };
+            let is_current =
+                signers::check_step(copy.shape(), verified.change(), present, (None, false), env).is_ok();
             return if is_current { Next::Propose(verified.into()) } else { Next::Wait };
         }
         if env.now() < self.ask_at {

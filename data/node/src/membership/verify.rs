@@ -5,6 +5,7 @@ use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
 use countersign_rules::step::StepRefusal;
+use countersign_types::clock::{Elapsed, Outlived};
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::keys::MAX_KEY_BYTES;
@@ -24,7 +25,7 @@ use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
 use crate::trust::clock::StatedTimes;
 use crate::trust::seconds::Leeway;
-use crate::trust::signers::{self, Flaw};
+use crate::trust::signers::{self, Flaw, Present};
 use crate::trust::{clock, lives, seals};
 
 /// Why something is not accepted.
@@ -86,6 +87,8 @@ pub struct EntryCheck<'a> {
     pub from: Sender,
     /// The last consent that this copy gave, which need not be verified.
     pub own: Option<&'a Signed<Consent>>,
+    /// What else it could sign now, if an entry may rest on a replaced key.
+    pub could_sign: Option<&'a (Elapsed, Outlived)>,
     /// The node can take no more data for now. The leader will send it again.
     pub is_swamped: bool,
     /// Set at an entry that this copy can never take, although the range may have committed it.
@@ -144,7 +147,9 @@ impl EntryCheck<'_> {
                     |flaw| flaw == Flaw::Old && self.takes_named_opening && matches!(work.job, Job::Open(_));
                 let seal = seals::check(shape, work, write, self.leeway.oldest_charter, self.env)
                     .or_else(|flaw| if is_excused(flaw) { Ok(()) } else { Err(flaw) })
-                    .and_then(|()| lives::check(shape, work, self.env))
+                    .and_then(|()| {
+                        lives::check(shape, work, (self.from.node, self.could_sign.map(|it| it.1)), self.env)
+                    })
                     .and_then(|()| self.times.check(work.clock.now_ms, ends_ids, self.env));
                 self.judge_seal(shape, seal)
             }
@@ -167,7 +172,8 @@ impl EntryCheck<'_> {
                 return self.judge_seal(shape, self.times.check(inspection.clock_ms, false, self.env));
             }
             Entry::Tick(tick) | Entry::Leap(tick) => {
-                return self.judge_seal(shape, clock::check(shape, tick, self.env));
+                let present = (self.from.node, self.could_sign.map(|it| it.0));
+                return self.judge_seal(shape, clock::check(shape, tick, present, self.env));
             }
             Entry::Dispute(step) => {
                 let settlement = match &**step {
@@ -201,11 +207,13 @@ impl EntryCheck<'_> {
             Entry::Change(change) => match self.env.chain.verify_step(shape, change, self.own) {
                 Ok(step) => {
                     let may_begin_void = self.leeway.needs_holder && self.env.chain.map().is_adopting();
+                    let consent = Consent::to(&change.warrant.order, change.version, change.step);
+                    let agrees = self.own.is_some_and(|own| own.value == consent);
                     let keys = signers::check_step(
                         shape,
                         change,
-                        self.env.oldest_charter(),
-                        may_begin_void,
+                        Present { sender: self.from.node, agrees },
+                        (self.env.oldest_charter(), may_begin_void),
                         self.env,
                     );
                     if matches!(self.judge_seal(shape, keys), Verdict::Accept) {

@@ -17,7 +17,7 @@ use crate::limits::*;
 use crate::membership::verify::{EntryCheck, Sender};
 use crate::range::opening;
 use crate::range::state::Verified;
-use crate::trust::clock;
+use crate::trust::{clock, lives};
 use crate::work::scheduler::Duty;
 
 /// How a message's entries come, as in [`Sender`] and [`EntryCheck`].
@@ -252,6 +252,8 @@ impl Replica {
         let seconded = self.seconds.seconded(&self.state, from, slice, env, out);
         let (times, takes_named_opening) =
             (clock::StatedTimes::of(&self.state), opening::takes_named(&self.state, env));
+        let could_sign = (self.seconds.is_waiting() || env.oldest_charter().is_some())
+            .then(|| (clock::elapsed(&mut self.state, env), lives::outlived(&self.state, env)));
         let (leeway, raft) = (self.seconds.leeway(&self.state, env), &mut self.state.raft);
         let last = raft.log().last();
         // Without a leader nothing is committed before the copy has the whole of the best log, and can vote.
@@ -264,6 +266,7 @@ impl Replica {
         let mut check = EntryCheck {
             from: Sender { node: from.node, is_author, is_heir, is_seconded: seconded.is_some() },
             own: self.consents.given.as_deref(),
+            could_sign: could_sign.as_ref(),
             is_swamped,
             is_stuck: false,
             needs_second: false,

@@ -11,7 +11,7 @@ use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Body, Summary};
 use countersign_types::{Millis, ProcessId, Signature};
 
-use super::signers::{self, Flaw};
+use super::signers::{self, Flaw, Present};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -49,12 +49,19 @@ pub fn for_ids(clock: Clock) -> Clock {
     Clock { slack_ms: most_ms(clock.once_ms), ..clock }
 }
 
-pub fn check(shape: &Shape, &Tick { elapsed, charter, signatures }: &Tick, env: &Env) -> Result<(), Flaw> {
+/// `own` is what the copy could sign now.
+pub fn check(
+    shape: &Shape,
+    &Tick { elapsed, charter, signatures }: &Tick,
+    (sender, own): (ProcessId, Option<Elapsed>),
+    env: &Env,
+) -> Result<(), Flaw> {
+    let agrees = own.is_some_and(|own| Elapsed { by_ms: own.by_ms.min(elapsed.by_ms), ..own } == elapsed);
     match signatures {
         _ if (elapsed.range, elapsed.version) != (shape.range, shape.version) => Err(Flaw::Forged),
         None if elapsed.by_ms == 0 && !elapsed.from.is_agreed() => Ok(()),
         None => Err(Flaw::Forged),
-        Some(both) => signers::check_two(shape, elapsed, (both, charter), env),
+        Some(both) => signers::check_two(shape, elapsed, (both, charter), Present { sender, agrees }, env),
     }
 }
 
@@ -148,7 +155,7 @@ pub fn seen_joined(
 }
 
 /// What the copy could sign for now.
-fn elapsed(copy: &mut State, env: &Env) -> Elapsed {
+pub fn elapsed(copy: &mut State, env: &Env) -> Elapsed {
     let owed_ms = if copy.summary.keeping.is_some() { 0 } else { owed_ms(copy) };
     let by_ms = (owed_ms + counted_ms(copy, env)).min(most_ms(env.limits().once_ms));
     Elapsed { range: copy.range(), version: copy.shape().version, from: copy.summary.clock, by_ms }

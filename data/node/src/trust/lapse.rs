@@ -1,4 +1,4 @@
-//! When the keys and rights that an amendment has taken away stop counting on this node.
+//! When the routers' and operators' keys and rights that an amendment has taken away stop counting on this node.
 //!
 //! Copies learn of an amendment at different moments, and a leader that is late still logs what the old keys have
 //! sealed. So they count for a little longer. Nothing but speed rests on how long: see [`super::seconds`].

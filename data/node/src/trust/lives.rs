@@ -9,7 +9,7 @@ use countersign_types::wire::replica::{Body, Job};
 use countersign_types::{Millis, ProcessId, RulesVersion, Signature};
 
 use super::clock;
-use super::signers::{self, Flaw};
+use super::signers::{self, Flaw, Present};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::range::payload::Work;
@@ -58,14 +58,13 @@ pub fn outlived(copy: &State, env: &Env) -> Outlived {
     Outlived { range: copy.range(), version: copy.shape().version, before_ms }
 }
 
-fn agrees(copy: &State, asked: Outlived, env: &Env) -> bool {
-    let own = outlived(copy, env);
+fn covers(own: Outlived, asked: Outlived) -> bool {
     Outlived { before_ms: own.before_ms.min(asked.before_ms), ..own } == asked
 }
 
 /// A follower's part.
 pub fn sign(copy: &State, leader: Seat, asked: Outlived, env: &Env, out: &mut Actions) {
-    if agrees(copy, asked, env) {
+    if covers(outlived(copy, env), asked) {
         out.send(leader, Body::Outlived((asked, env.chain.identity().sign(asked).signature).into()));
     }
 }
@@ -77,22 +76,28 @@ pub fn countersign(
     theirs: (ProcessId, Signature),
     env: &Env,
 ) -> Option<Permit> {
-    if !agrees(copy, outlived, env) {
+    if !covers(self::outlived(copy, env), outlived) {
         return None;
     }
     let signatures = signers::countersign(copy.shape(), outlived, theirs, env)?;
     Some(Permit { outlived, charter: env.chain.charter().number, signatures })
 }
 
-/// Checks an entry for a range of this shape, if it deletes ids.
+/// Checks an entry for a range of this shape, if it deletes ids. `own` is what the copy could sign now.
 #[inline]
-pub fn check(shape: &Shape, work: &Work, env: &Env) -> Result<(), Flaw> {
+pub fn check(
+    shape: &Shape,
+    work: &Work,
+    (sender, own): (ProcessId, Option<Outlived>),
+    env: &Env,
+) -> Result<(), Flaw> {
     match &work.job {
         Job::ExpireBy(permit) | Job::EndIds(permit) => {
             let Permit { outlived, charter, signatures } = **permit;
             let is_here = (outlived.range, outlived.version) == (shape.range, shape.version);
             if is_here {
-                signers::check_two(shape, outlived, (signatures, charter), env)
+                let agrees = own.is_some_and(|own| covers(own, outlived));
+                signers::check_two(shape, outlived, (signatures, charter), Present { sender, agrees }, env)
             } else {
                 Err(Flaw::Forged)
             }

@@ -125,6 +125,11 @@ impl Seconds {
         self.leeway.filter(|_| !copy.raft.has_recovered()).unwrap_or_else(usual)
     }
 
+    #[inline]
+    pub fn is_waiting(&self) -> bool {
+        self.wait.is_some()
+    }
+
     /// Takes note of entries that a voter has sent. Returns the first of them, if a second voter holds those too.
     #[inline]
     pub fn seconded<'a>(

@@ -120,9 +120,10 @@ impl Range {
 }
 
 #[test]
-fn a_replaced_key_consents_only_to_orders_that_were_certified_before_that() {
+fn a_step_with_a_replaced_key_is_taken_only_by_a_copy_that_consents_and_for_an_earlier_order() {
     let mut earlier = Range::new();
     earlier.order_move();
+    assert!(earlier.consents_to(Step::AddLearner));
     earlier.replace_third_voters_key();
     assert!(earlier.takes(Step::AddLearner, &earlier.third_voters_first_key()));
 

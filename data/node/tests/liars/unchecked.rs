@@ -2,7 +2,7 @@
 
 use countersign_rules::Entry as LogEntry;
 use countersign_types::block::{Epoch, Succession};
-use countersign_types::clock::{Elapsed, Tick};
+use countersign_types::clock::{Elapsed, Outlived, Permit, Tick};
 use countersign_types::command::Command;
 use countersign_types::wire::replica::Purge;
 use countersign_types::{Charter, RulesVersion, Span, Standing};
@@ -158,7 +158,6 @@ fn a_nodes_replaced_key_consents_to_no_step_of_an_open_order() {
     let mut range = Range::new();
     range.order_move();
     range.replace_third_voters_key();
-    range.rig.let_keys_lapse();
     let is_taken = range.takes(Step::AddLearner, &range.third_voters_first_key());
     assert!(!is_taken, "it counted the consent of a replaced key");
 }
@@ -227,18 +226,34 @@ fn an_entry_that_cannot_be_checked_is_taken_only_if_another_voter_holds_the_same
 
 #[test]
 fn a_voters_replaced_key_signs_no_tick() {
-    for (has_lapsed, is_taken) in [(false, true), (true, false)] {
-        let mut range = Range::new();
-        range.replace_third_voters_key();
-        has_lapsed.then(|| range.rig.let_keys_lapse());
-        let elapsed = Elapsed { range: RANGE, version: 0, from: Default::default(), by_ms: 1 };
+    let mut range = Range::new();
+    range.replace_third_voters_key();
+    let tick = |range: &Range, by_ms| {
+        let elapsed = Elapsed { range: RANGE, version: 0, from: Default::default(), by_ms };
         let signers = [1, 2].map(|at| range.keys.identity(range.rig.shape.voters[at].node).sign(elapsed));
         let signatures = Some(signers.map(|it| (it.signer, it.signature)));
-        assert_eq!(
-            range.rig.appends(&Action::Tick(Tick { elapsed, charter: 0, signatures }.into())),
-            is_taken
-        );
-    }
+        Action::Tick(Tick { elapsed, charter: 0, signatures }.into())
+    };
+    assert!(!range.rig.appends(&tick(&range, 5_000)), "it counted the signature of a replaced key");
+    range.rig.let_keys_lapse();
+    assert!(!range.rig.appends(&tick(&range, 60_000)));
+    assert!(range.rig.appends(&tick(&range, 5_000)), "it has counted that much itself");
+}
+
+#[test]
+fn a_voters_replaced_key_permits_no_deletion_of_ids() {
+    let mut range = Range::new();
+    range.replace_third_voters_key();
+    let mut takes = |before_ms| {
+        let outlived = Outlived { range: RANGE, version: 0, before_ms };
+        let signers = [1, 2].map(|at| range.keys.identity(range.rig.shape.voters[at].node).sign(outlived));
+        let permit = Permit { outlived, charter: 0, signatures: signers.map(|it| (it.signer, it.signature)) };
+        let (authors, seal) = Default::default();
+        let (meaning, job) = (countersign_kv::MEANING, Job::ExpireBy(permit.into()));
+        let run = Run { authors, meaning, once_ms: range.rig.genesis.charter.limits.once_ms, job, seal };
+        range.rig.appends(&Action::Run(Written { client: None, clock_ms: 0, effects: Vec::new() }, run))
+    };
+    assert_eq!([1_000, 0].map(&mut takes), [false, true]);
 }
 
 #[test]

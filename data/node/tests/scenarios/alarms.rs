@@ -120,7 +120,7 @@ fn one_that_trails_after_a_pause_counts_at_once() {
     assert_eq!(short_ranges(&mut cluster), 1);
 }
 
-/// The leader gives a write to a move's learner alone, and says that it is committed. A learner confirms nothing.
+/// The leader gives a write to a move's learner alone, and says that it is committed. No voter has passed it.
 #[test]
 fn a_lying_leader_cannot_have_a_learner_report_dropped_writes() {
     let mut cluster = Cluster::new(5, 1);
@@ -140,7 +140,8 @@ fn a_lying_leader_cannot_have_a_learner_report_dropped_writes() {
     let after = cluster.copy(learner, FIRST).unwrap().last;
     let lie = Slice { after, entries: Default::default(), commit: after.index, held: 0, oldest: false };
     forge(&mut cluster, [liar, learner], FIRST, after.term, RaftMessage::Append(lie));
-    cluster.run_until("it believed that", |it| it.copy(learner, FIRST).unwrap().applied == after);
+    cluster.run(200);
+    assert!(cluster.copy(learner, FIRST).unwrap().applied < after, "it applied what no voter had passed");
     assert_eq!(cluster.poll_result(1), None);
 
     [cluster.with_role(Role::Router)[1], liar].into_iter().for_each(|id| cluster.crash(id));
