@@ -9,6 +9,6 @@
 
 **Test.** The script `image-needs-an-entry-that-only-its-taker-can-commit`.
 
-**And then.** A voter that also restarted in between had forgotten its promise. It now takes the commit that a holder names in its offer, passes those entries again, and so tells the leader. `a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_data` failed before.
+**And then.** A voter that also restarted in between had forgotten its promise. It now takes the commit that a holder names in its offer, passes those entries again, and so tells the leader. A scenario failed before. Since [a learner follows two voters](../../decisions/a-learner-follows-two-voters.md), it cannot get ahead in a range of three.
 
 That test loses the comparisons, since one that the leader happens to begin ends the wait too. Our first fix had the leader resign, which was more than is needed.

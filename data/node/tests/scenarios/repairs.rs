@@ -381,9 +381,9 @@ fn no_copy_moves_back_to_a_node_that_still_has_its_bad_sector() {
     assert!(cluster.map().copies_on(bad) > 0);
 }
 
-/// The learner applies a write on a follower's word that the leader never gets, since that follower then is found altered, and restarts.
+/// A follower passes a write, and the leader never gets its word, since that follower then is found altered, and restarts.
 #[test]
-fn a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_data() {
+fn a_repair_ends_though_the_only_voter_that_had_passed_an_entry_is_altered() {
     let mut cluster = Cluster::new(4, 1);
     let ([leader, altered, lost], learner) = (cluster.voters(), cluster.spare());
     let is_consent = |sent: &Sent| has_note(sent, |it| matches!(it, Body::Consent { version: 1.., .. }));
@@ -391,7 +391,6 @@ fn a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_dat
     cluster.lose(is_consent);
     cluster.crash(lost);
     cluster.run_until("it had its image", |it| it.copy(learner, FIRST).is_some_and(|copy| copy.ready));
-    // A learner gets ahead of a voter only once operators have given up the one that is out.
     cluster.amend(|charter| {
         let member = &mut charter.members[usize::from(lost.0)];
         member.former_keys.push(member.key);
@@ -406,7 +405,9 @@ fn a_repair_ends_though_its_learner_is_an_entry_ahead_of_the_only_voter_with_dat
     cluster.run(60);
     cluster.restart(learner);
     let applied = |it: &Cluster, node| it.copy(node, FIRST).unwrap().applied.index;
-    cluster.run_until("the learner was ahead", |it| applied(it, learner) > applied(it, leader));
+    cluster.run(1_000);
+    assert!(cluster.copy(leader, FIRST).unwrap().last.index > applied(&cluster, leader));
+    assert!(applied(&cluster, learner) <= applied(&cluster, leader), "the learner was ahead");
     cluster.node_mut(altered).discard_data(FIRST);
     cluster.run(500);
     cluster.crash(altered);

@@ -121,6 +121,21 @@ fn a_repair_ends_although_both_surviving_voters_sit_out() {
     assert_eq!(written.count(), keys.len());
 }
 
+#[test]
+fn an_emptied_node_needs_no_third_approver() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, emptied, _] = cluster.voters();
+    cluster.write("a");
+    cluster.with_role(Role::Approver)[..2].iter().for_each(|&id| cluster.crash(id));
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.run(3_000);
+    cluster.start(emptied);
+    cluster.run(10_000);
+    cluster.write("b");
+    cluster.assert_holds("a");
+}
+
 /// Only the slow voter can tell the emptied one what it has promised, so it must be asked though it sits out.
 #[test]
 fn an_emptied_node_recovers_beside_a_voter_that_sits_out() {
