@@ -203,6 +203,7 @@
 - [Opening the node's seams](decisions/seams-of-the-node.md). One gate for serving, one file for what a range hands on, and one stream of changes.
 - [Ending a dispute, and keeping what is given up](decisions/settling-disputes.md). Operators sign what a disputed row holds, and nodes keep what they give up.
 - [Short turns: views of the store, and counted budgets](decisions/short-turns.md). Counted budgets, reads on other threads, and a limit on one command.
+- [Signs of life before a promotion](decisions/signs-of-life-before-a-promotion.md). A promotion asks the first cluster's nodes, and watches its feeder. If either shows life, the fence must hold.
 - [A node that is slow, but not down](decisions/slow-nodes.md). A node compares its own lag with its peers'.
 - [Owners and leases for snapshots](decisions/snapshot-leases.md). The owner is in the token, and a backup renews an hour's lease.
 - [One moment of the whole cluster](decisions/the-cut.md). Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values.
@@ -246,8 +247,10 @@
 
 ## Decisions: trust
 
+- [A learner applies only what two voters have passed](decisions/a-learner-follows-two-voters.md). A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case.
 - [Any two sets of approvers that let a node go on must meet](decisions/quorums-that-meet.md). Failover needs three approvers, or the two that a site's loss leaves. It no longer works without them, and a liar beside a cut link loses nothing.
 - [A copy remembers how far it has spoken ahead of its disk](decisions/speaking-ahead-of-the-disk.md). A term or a note that a crash took could hide the next start's deposits. Three cures cost service or broke something, and the fourth is a line on the page.
+- [Where a node's key ends](decisions/where-a-nodes-key-ends.md). At the block that replaces it, with no time of grace. Why a router's key still has 10 s.
 
 ## Measurements
 

@@ -22,7 +22,7 @@ With one ordinary beat in place of those three, the scenario with a leader that 
 
 **A wrong guess.** The first design took the charter to be durable. A node's copy of the log is only a cache, so a crash can take the fence. The pulse is durable, and so a leader whose pulse is ahead of its charter logs no change until it has caught up.
 
-**The promotion.** With `--after` it refuses an archive whose fence is off, unless `--allow unfenced` is given. Without `--after` it cannot ask for a fence. It refuses only if it sees beats with new writes arrive, and looks for them only if the archive had one in the last 4 s.
+**The promotion.** With `--after` it refuses an archive whose fence is off, unless `--allow unfenced` is given. Without `--after` it cannot ask for a fence. It refused only if it saw beats with new writes arrive, and now does so at [any sign of life](signs-of-life-before-a-promotion.md).
 
 **Cost.** A leader tests two fields for each write. A fence costs three empty writes in each range, and three beats. A promotion within 4 s of a disaster waits 2 s longer. Scripts that promote with `--after` need one more step.
 

@@ -24,5 +24,14 @@ The pair counts only while the other two answer neither the node nor a router, a
 **What else it closed.** Four known issues needed a failover with no approver, and their tests now pass: a machine that is put back with its memory, a vouch for a disk that ignored flushes, retired nodes that are most of the cluster, and a clone that is cut off with most nodes.
 Two old disks still lose a write if no approver answers as they return.
 
+**An emptied node waits for a third approver too.** Its disk no longer says whether it had backed writes without a peer, so it asks a quorum which peers have yet to collect its deposits. Two approvers meet every quorum of three, so we weighed asking only those.
+
+| Run | Before its disk was emptied | The two approvers that are up |
+|---|---|---|
+| 1 | It had left no one out | Both say so |
+| 2 | It and a liar had backed a write without the third voter. The two that are down held the deposit, and one other | One never got it. The other lies, or crashed before its sync |
+
+No node can tell those apart, and the second loses the write. So one approver's fault would do what now takes two. The ranges were stopped while that node was down anyway, and starting an approver ends both. It stays, and `known_issue_an_emptied_node_needs_no_third_approver` shows it.
+
 **Tests.** Some twenty had used absent approvers to get a write past them, and so to reach the defences behind. In the scenarios, *rubber stamps* now take the approvers' place there: they agree to everything and keep nothing. On real processes, approvers lose their depot, or are cut from each other so that only the log stops.
 Three scripts showed bugs in the promise that is withdrawn, and are gone.

@@ -38,6 +38,6 @@ In all of them honest copies fail together and in turn. In three fifths a deposi
 | Three, during a move | 60,000 | 2 | 378 |
 | The same, before this change | 80,000 | 3 | 472 |
 
-**Moves still have a hole,** which is older than this change. In seeds 284368622779 and 284368722971 a voter backs another history after the liar is revoked. In both, the entry that it replaces is the move's first step, and the learner has applied entries that too few voters had.
+**Moves still had a hole,** which was older than this change. In seeds 284368622779 and 284368722971 a voter backs another history after the liar is revoked. In both, the entry that it replaces is the move's first step, and the learner has applied entries that too few voters had.
 In the second, the learner and the liar count as the two witnesses of a membership that is not committed. The older code fails 9499940115, 9499963677 and 9499965920, the last two with an old value.
-`LIAR_SEEDS=284368722971..284368722972 cargo test -p countersign-raft --test raft a_move_keeps_one_history_however` shows one. It is not mended.
+[It has since been mended](a-learner-follows-two-voters.md).

@@ -22,6 +22,6 @@ Another 350,000 seeds then showed two more.
 
 **Cost.** A claim has one more byte. Beside a voter that is out, a write's sync and its round trip to the approvers no longer overlap. In the first row's case the range can now stay stopped, where it used to lose the write.
 
-**Not closed, by reading.** In the last row, the log may lack both entries when the second claim comes. The first then stands. And a voter that has left and restarted still claims nothing after a revocation. No seed has shown either.
+**Not closed, by reading.** In the last row, the log may lack both entries when the second claim comes. The first then stands. No seed has shown that. A voter that had left and restarted claimed nothing after a revocation, which [has since been shown and mended](../../decisions/a-learner-follows-two-voters.md).
 
 **Tests.** `a_copy_that_restarts_gives_up_nothing_that_it_or_its_peer_has_passed`, `no_deposit_leaves_before_its_makers_disk_has_it` and `a_voter_that_has_left_still_claims_what_it_passed_once_the_liar_is_revoked`.

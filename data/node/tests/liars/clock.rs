@@ -99,13 +99,13 @@ impl Rig {
     }
 
     /// Its range has had a first tick.
-    fn ticking() -> Self {
+    pub fn ticking() -> Self {
         let mut rig = Self::with_data();
         assert!(rig.takes_tick(Elapsed { from: RangeClock::default(), ..rig.elapsed(0, 0) }, None));
         rig
     }
 
-    fn elapsed(&self, from_ms: u64, by_ms: u64) -> Elapsed {
+    pub fn elapsed(&self, from_ms: u64, by_ms: u64) -> Elapsed {
         let mut from = RangeClock::default();
         from.advance(from_ms);
         Elapsed { range: RANGE, version: self.shape.version, from, by_ms }

@@ -2,7 +2,7 @@
 
 use countersign_rules::Entry as LogEntry;
 use countersign_types::block::{Epoch, Succession};
-use countersign_types::clock::{Elapsed, Outlived, Permit, Tick};
+use countersign_types::clock::{Outlived, Permit, Tick};
 use countersign_types::command::Command;
 use countersign_types::wire::replica::Purge;
 use countersign_types::{Charter, RulesVersion, Span, Standing};
@@ -226,10 +226,10 @@ fn an_entry_that_cannot_be_checked_is_taken_only_if_another_voter_holds_the_same
 
 #[test]
 fn a_voters_replaced_key_signs_no_tick() {
-    let mut range = Range::new();
+    let mut range = Range::around(Rig::ticking());
     range.replace_third_voters_key();
     let tick = |range: &Range, by_ms| {
-        let elapsed = Elapsed { range: RANGE, version: 0, from: Default::default(), by_ms };
+        let elapsed = range.rig.elapsed(0, by_ms);
         let signers = [1, 2].map(|at| range.keys.identity(range.rig.shape.voters[at].node).sign(elapsed));
         let signatures = Some(signers.map(|it| (it.signer, it.signature)));
         Action::Tick(Tick { elapsed, charter: 0, signatures }.into())

@@ -1,0 +1,24 @@
+# A learner applies only what two voters have passed
+
+> **Trust.** A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case.
+
+**Problem.** In [2 of 60,000 seeds](speaking-ahead-of-the-disk.md#a-million-new-seeds) with a move, an honest voter backed a second history. And a copy that was no voter claimed nothing once the liar was revoked, unless it had voted since its start. So a restart could lose what a voter had passed just before it left. That had been [read in the code](../bugs/replication/restart-gives-up-passed-entry.md). One restart at the end of seed 8589946866 shows it.
+
+**Cause.** A note binds a voter only toward those whose word it needs. No voter needs a learner's, so after a restart it tells a learner nothing of what it may have passed. The learner took notes for enough all the same, and so could apply a history that no honest voter had passed.
+
+| Seed | What the learner then did |
+|---|---|
+| 284368722971 | The liar sent a voter the step that seats the learner. That voter took the two for two witnesses, and passed an entry before its deposit had left |
+| 284368622779 | It was elected on such a step, and gave both voters an image of its own history |
+
+| Option | Verdict |
+|---|---|
+| Count a joining copy as a witness only from the step that seats it | By reading it mends only the first. Not built |
+| Have voters account for learners as for voters | A slow or lost learner would cost writes a note or a deposit. Not built |
+| **A learner only follows what two voters have passed** | Chosen. It already did so beside a voter that is out, which is every repair |
+
+Whatever a learner has applied, an honest voter has now passed. So it can go on claiming that after a revocation, as any copy does, and the exception and its flag are gone.
+
+**Cost.** During a drain or a move for balance, a learner asks the follower how far it has passed, where it used to get its promise. It is one round trip further behind. No write waits for it.
+
+**Tests.** `a_liar_and_a_learner_replace_no_step_of_a_move_that_a_restarted_voter_has_passed` has these two seeds and three older ones, and `so_it_does_after_a_restart` the other loss. Two scenarios had begun by putting a learner ahead of the voters. They now assert that it is not, and go on as before.
