@@ -2,9 +2,10 @@
 
 use std::hash::BuildHasher;
 
-use countersign_types::Bytes;
+use countersign_kv::locks::tag_of;
 use countersign_types::disk::Space;
 use countersign_types::transaction::{Mode, Want};
+use countersign_types::{Bytes, keys};
 use foldhash::fast::FixedState;
 
 use crate::limits::*;
@@ -51,13 +52,26 @@ impl Heat {
 
     /// The key whose tag is to be the home: the last of the hottest written ones. A hot key that needs a lock to itself
     /// goes before a hotter one that an `ADD` can share.
+    ///
+    /// Of two tags with no hot key it is the one that has been written most. Among equals, a tag that keeps an id is taken for a
+    /// customer's. So even a driver's first payment need not lock its bank.
     pub fn home<'a>(&self, wants: &'a [Want]) -> Option<&'a Want> {
         let is_exclusive = |want: &Want| want.mode == Mode::Write && self.of(want) > 0;
         let has_exclusive = wants.iter().any(is_exclusive);
         let candidates =
             || wants.iter().filter(is_written).filter(move |it| !has_exclusive || is_exclusive(it));
         let least = candidates().map(|want| self.of(want)).max().unwrap_or(0).div_ceil(HEAT_TOLERANCE);
-        let written = candidates().rfind(|want| self.of(want) >= least);
+        let id = wants.iter().find(|it| (it.space, it.mode) == (Space::Once, Mode::Write));
+        let keeps_id =
+            |want: &Want| id.is_some_and(|id| *tag_of(id.space, &id.key) == *keys::group(&want.key));
+        let tags = wants
+            .chunk_by(|one, next| (one.space, keys::group(&one.key)) == (next.space, keys::group(&next.key)));
+        let written = match least {
+            0 if tags.filter(|rows| rows[0].space == Space::Data).count() == 2 => {
+                candidates().max_by_key(|want| (self.count(want), !keeps_id(want)))
+            }
+            _ => candidates().rfind(|want| self.of(want) >= least),
+        };
         written.or_else(|| {
             wants.iter().filter(|want| want.space == Space::Data).max_by_key(|want| self.of(want))
         })

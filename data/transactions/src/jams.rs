@@ -7,6 +7,9 @@
 //! [line](crate::lines). A driver then has a single transaction contending for them, which makes many payments each time that it
 //! has its locks. Commands that need a tag which is *stuck* share another line, since they would hold up the first for nothing.
 //! One with watches cannot run with others, so those take turns in a line for each such key.
+//!
+//! A payment between a customer and its bank [forms no chain](crate::plan::Plan::is_anchored), and stays out. A transaction has one
+//! home, so running those of several banks together would lock banks that no one locks otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -67,7 +70,7 @@ impl Jams {
 
     /// The line that a call must wait in, if it needs anything that is jammed.
     pub fn line(&self, call: &Call) -> Option<u64> {
-        if self.keys.is_empty() {
+        if self.keys.is_empty() || call.plan.is_anchored {
             return None;
         }
         let stuck = call.plan.tags().map(hash).filter(|tag| self.tags.contains_key(tag)).min();

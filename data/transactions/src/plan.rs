@@ -10,7 +10,7 @@ use countersign_types::transaction::{Ask, Decide, Lock, Mode, Name, Since, TagSt
 use countersign_types::{Bytes, keys};
 
 use crate::heat::Heat;
-use crate::limits::{CROWDED_TAGS, SMALL_COMMAND_BYTES};
+use crate::limits::{CROWDED_TAGS, HEAT_TOLERANCE, SMALL_COMMAND_BYTES};
 
 /// Whether the command names keys of several tags.
 pub fn is_across(command: &Command) -> bool {
@@ -50,6 +50,8 @@ pub struct Plan {
     /// The busiest key that it locks for itself alone. A command with watches has none, since it cannot run
     /// together with others.
     pub contended: Option<Bytes>,
+    /// It locks one tag, and its home is far busier than that. So it never waits while it holds a lock, unless others lock the home.
+    pub is_anchored: bool,
     decide: Decide,
     // UNTIL-SIGNED: the release before knows neither that operation nor a shared lock on an id.
     /// Whether the present attempt's steps leave out all that looks for ids in other tags.
@@ -100,8 +102,11 @@ impl Plan {
 
     fn divide(home: Bytes, mut decide: Decide, wants: Vec<Want>, heat: &Heat) -> Self {
         let (mut locks, name, since) = (BTreeMap::<Bytes, Lock>::new(), decide.name, decide.since);
+        let (mut home_heat, mut locked_heat) = (0, 0);
         for want in wants {
             let tag = tag_of(want.space, &want.key);
+            let most = if *tag == *home { &mut home_heat } else { &mut locked_heat };
+            *most = heat.count(&want).max(*most);
             if *tag != *home {
                 let (wants, watches) = Default::default();
                 let empty = || Lock {
@@ -130,6 +135,7 @@ impl Plan {
         let busiest =
             exclusive.filter(|it| may_share && it.space == Space::Data).max_by_key(|it| heat.count(it));
         let contended = busiest.map(|want| want.key.clone());
+        let is_anchored = locks.len() == 1 && home_heat / HEAT_TOLERANCE >= locked_heat.max(1);
         let (mut cold, mut hot): (Vec<_>, Vec<_>) =
             locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
         // Transactions that each took some of many hot keys would mostly wait for each other, and start again.
@@ -147,7 +153,7 @@ impl Plan {
         if let Some([(_, lock)]) = rounds.iter_mut().map(Vec::as_mut_slice).find(|it| !it.is_empty()) {
             lock.is_only_one = true;
         }
-        Self { home, rounds, contended, decide, omits_other_ids: false }
+        Self { home, rounds, contended, is_anchored, decide, omits_other_ids: false }
     }
 
     /// Changes it so that it can pass a full tag, and give a repeat its first reply. Returns false if it cannot be a repeat, or

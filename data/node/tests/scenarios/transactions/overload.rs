@@ -190,6 +190,14 @@ fn half_of_the_peak_is_served_though_most_payments_need_some_of_a_few_customers(
     assert!(2 * during.served >= most, "{during:?}");
 }
 
+/// Each payment locks one of them and waits for the other, so they too form chains.
+#[test]
+fn overload_is_borne_when_a_few_customers_pay_each_other() {
+    let mut crowd = Crowd { busy: (3, 50), ..Crowd::new(3, 7) };
+    let (during, most) = crowd.overload(PEAK_PER_TICK / 2);
+    assert!(5 * during.served >= 4 * most, "{during:?}");
+}
+
 #[test]
 fn overload_is_borne_when_payments_of_busy_customers_have_watches_and_cannot_run_together() {
     let mut crowd = Crowd { legs: 2, busy: (3, 20), ..Crowd::new(3, 6) };
