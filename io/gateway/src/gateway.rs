@@ -85,12 +85,19 @@ impl Gateway {
         let waker = network.waker();
         // If a wake-up is ever lost, the next tick does its work.
         service.purgers = Some(Arc::new(Purgers::new(move || drop(waker.wake()))));
-        let spawn = |number| {
+        let (identity, charter) = (router.log().identity(), router.log().charter());
+        let networks = Network::sharing_links(identity, charter, threads).map_err(GatewayError::Threads)?;
+        let spawn = |(number, network)| {
             let sibling = router.sibling(usual_threads, u64::from_le_bytes(random()), countersign_net::now());
-            Thread::spawn(number, sibling, service.clone(), gauges.clone())
+            Thread::spawn(number, network, sibling, service.clone(), gauges.clone())
         };
         Ok(Self {
-            threads: (0..threads).map(spawn).collect::<Result<_, _>>().map_err(GatewayError::Threads)?,
+            threads: networks
+                .into_iter()
+                .enumerate()
+                .map(spawn)
+                .collect::<Result<_, _>>()
+                .map_err(GatewayError::Threads)?,
             usual_threads,
             service,
             assigned: vec![0; threads],

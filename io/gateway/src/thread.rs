@@ -1,7 +1,7 @@
 //! One of a router's identical threads.
 //!
-//! It owns its clients' sockets, a [`Router`] with its own session, and links to the nodes, and takes each request from
-//! its first byte to its reply. It hears from the [gateway](crate::gateway) only of new clients and new settings.
+//! It owns its clients' sockets, and a [`Router`] with its own session, and takes each request from its first byte to its
+//! reply. All threads share one link to each node. It hears from the [gateway](crate::gateway) only of new clients and new settings.
 
 use std::io;
 use std::sync::Arc;
@@ -53,8 +53,13 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn spawn(number: usize, router: Router, service: Service, gauges: Arc<Gauges>) -> io::Result<Handle> {
-        let network = Network::new(router.log().identity().clone(), router.log().charter().clone(), None)?;
+    pub fn spawn(
+        number: usize,
+        network: Network,
+        router: Router,
+        service: Service,
+        gauges: Arc<Gauges>,
+    ) -> io::Result<Handle> {
         let ((inputs, inbox), waker) = (mpsc::channel(), network.waker());
         let mut thread = Self {
             number,

@@ -11,7 +11,7 @@ use countersign_types::wire::{Lane, Protocol};
 use countersign_types::{Message, codec};
 
 use crate::LinkError;
-use crate::limits::{BURST_BYTES, LANE_BYTES};
+use crate::limits::{BURST_BYTES, LANE_BYTES, SEATS};
 
 const HEADER_BYTES: usize = 3;
 const MAX_PAYLOAD_BYTES: usize = 16 << 10;
@@ -29,6 +29,8 @@ pub(crate) const CONGESTED: u8 = 3;
 const PART: u8 = 4;
 /// Says that operators have signed the upgrade to this release. Only the newest protocol has it.
 const UPGRADED: u8 = PART + LANES as u8;
+/// Has a lane and a [seat](crate::seats), which that lane's messages have from here on. Only the newest protocol has it.
+const SEAT: u8 = UPGRADED + 1;
 
 pub(crate) fn put(to: &mut impl BufMut, kind: u8, payload: &[u8]) {
     to.put_u8(kind);
@@ -48,6 +50,10 @@ fn split<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
 #[derive(Default)]
 pub(crate) struct Outgoing {
     lanes: [BytesMut; LANES],
+    /// That of each lane's last message.
+    seats: [u8; LANES],
+    /// A bit for each seat that has had a message for the link.
+    pub used_seats: u16,
     has_announced_upgrade: bool,
 }
 
@@ -59,8 +65,16 @@ impl Outgoing {
         }
     }
 
+    /// Each seat brings as much room as a link of its own would have.
     pub fn has_room(&self, lane: Lane) -> bool {
-        self.lanes[lane as usize].len() < LANE_BYTES[lane as usize]
+        self.lanes[lane as usize].len() < LANE_BYTES[lane as usize] * self.used_seats.count_ones() as usize
+    }
+
+    /// Says which seat the lane's next messages have.
+    pub fn seat(&mut self, lane: Lane, seat: u8) {
+        if std::mem::replace(&mut self.seats[lane as usize], seat) != seat {
+            put(&mut self.lanes[lane as usize], SEAT, &[lane as u8, seat]);
+        }
     }
 
     /// Encodes a message straight into frames, and returns its length. One that the other end would hold against
@@ -129,19 +143,22 @@ impl codec::Append for Framer<'_> {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every frame is a message, and is handled at once")]
 pub(crate) enum Frame<'a> {
     Greeting(&'a [u8]),
     Probe,
     Answer,
     Congested,
     Upgraded,
-    Message(Message),
+    /// With its seat.
+    Message(u8, Message),
     Refused(Breach),
 }
 
 /// A message of which only a part has come.
 #[derive(Default)]
 struct Unfinished {
+    seat: u8,
     missing_bytes: usize,
     /// `None` if it was refused, and is being skipped.
     kept: Option<(Admitted, Builder)>,
@@ -186,6 +203,13 @@ impl Incoming {
                 (ANSWER, _) => Some(Frame::Answer),
                 (CONGESTED, _) => Some(Frame::Congested),
                 (UPGRADED, _) => Some(Frame::Upgraded),
+                (SEAT, _) => match *payload {
+                    [lane, seat] if usize::from(lane) < LANES && usize::from(seat) < SEATS => {
+                        self.lanes[usize::from(lane)].seat = seat;
+                        None
+                    }
+                    _ => return Err(LinkError::Protocol("an unknown seat")),
+                },
                 (_, Some(channel)) => {
                     let lane = self.lanes.get_mut(usize::from(kind.wrapping_sub(PART)));
                     lane.ok_or(LinkError::Protocol("an unknown kind of frame"))?.add(payload, channel)?
@@ -220,7 +244,9 @@ impl Unfinished {
         match verdict {
             Some(Err(breach)) => return Ok(Some(Frame::Refused(breach))),
             // Decoding makes the one copy.
-            Some(Ok(admitted)) if self.missing_bytes == 0 => return Ok(Some(admitted.decode(part).into())),
+            Some(Ok(admitted)) if self.missing_bytes == 0 => {
+                return Ok(Some(self.frame(admitted.decode(part))));
+            }
             Some(Ok(admitted)) => {
                 self.kept = Some((admitted, ByteView::builder(part.len() + self.missing_bytes)))
             }
@@ -231,13 +257,11 @@ impl Unfinished {
             bytes[end - part.len()..end].copy_from_slice(part);
         }
         let whole = self.kept.take_if(|_| self.missing_bytes == 0);
-        Ok(whole.map(|(admitted, bytes)| admitted.decode_in_place(&bytes.freeze().into()).into()))
+        Ok(whole.map(|(admitted, bytes)| self.frame(admitted.decode_in_place(&bytes.freeze().into()))))
     }
-}
 
-impl From<Result<Message, Breach>> for Frame<'_> {
-    fn from(decoded: Result<Message, Breach>) -> Self {
-        decoded.map_or_else(Self::Refused, Self::Message)
+    fn frame(&self, decoded: Result<Message, Breach>) -> Frame<'static> {
+        decoded.map_or_else(Frame::Refused, |message| Frame::Message(self.seat, message))
     }
 }
 
@@ -276,7 +300,7 @@ mod tests {
             let mut rest = &plain[..];
             while let Some(frame) = incoming.next(&mut rest, channel)? {
                 match frame {
-                    Frame::Message(message) => messages.push(Ok(codec::encode(&message))),
+                    Frame::Message(_, message) => messages.push(Ok(codec::encode(&message))),
                     Frame::Refused(breach) => messages.push(Err(breach)),
                     Frame::Greeting(payload) => _ = Greeting::parse(payload)?,
                     Frame::Probe | Frame::Answer | Frame::Congested | Frame::Upgraded => {}

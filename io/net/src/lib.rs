@@ -12,6 +12,7 @@
 //! | `congestion` | When a link must send fewer packets |
 //! | `strangers` | Which connection without a proven key makes room for a new one. The console uses it too |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
+//! | `seats` | Links that several loops share |
 //! | `rounds` | How far apart a busy loop's turns begin |
 //! | `network` | The loop |
 //!
@@ -31,6 +32,7 @@ mod network;
 mod observer;
 mod resolver;
 mod rounds;
+mod seats;
 mod strangers;
 mod stream;
 mod tls;
@@ -39,6 +41,7 @@ pub use clock::now;
 pub use error::LinkError;
 pub use greeting::Refusal;
 pub use knock::knock;
+pub use limits::SEATS;
 pub use mio;
 pub use network::{FOREIGN_TOKENS, Network};
 pub use observer::{Heard, Observer};

@@ -52,6 +52,15 @@ pub const LEAST_ROUND: Duration = Duration::from_micros(150);
 /// A sleep overruns by this much, so it is asked to end that much sooner.
 pub const SLEEP_OVERRUN: Duration = Duration::from_micros(50);
 
+// Links that several loops share.
+
+/// How many loops may. Each has a bit in a mask.
+pub const SEATS: usize = u16::BITS as usize;
+/// A loop does the links' work for others only so often, before it returns to its own.
+pub const PASSES_IN_A_ROW: usize = 2;
+/// A loop is taken to wait for an answer for this long after it has sent anything.
+pub const EXPECTANT_MS: Millis = 50;
+
 // The gap between two writes to one link.
 
 /// With up to this many peers there is none. Each few more allow a millisecond, which holds a loop to some 12,000 packets a

@@ -7,7 +7,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use countersign_types::wire::policy::Channel;
-use countersign_types::{Message, Millis, Peer};
+use countersign_types::{Build, Message, Millis, Peer};
 
 use crate::LinkError;
 use crate::congestion::Congestion;
@@ -48,11 +48,14 @@ pub(crate) struct Link {
     pub stamp: Stamp,
     /// From the other end to this one, once the link is open.
     pub channel: Option<Channel>,
+    pub build: Option<Build>,
+    /// A bit for each seat but the first that a message has come with.
+    pub heard_seats: u16,
     pub connection: Option<Connection>,
     /// The addresses that this dial has yet to try, the next one last.
     pub untried: Vec<SocketAddr>,
-    /// Messages cannot be encoded before the two ends have agreed on a protocol, so until then they wait here.
-    pub early: Vec<Message>,
+    /// Messages cannot be encoded before the two ends have agreed on a protocol, so until then they wait here, with their seats.
+    pub early: Vec<(u8, Message)>,
     pub early_bytes: usize,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
@@ -87,6 +90,8 @@ impl Link {
             deadline: Some(deadline),
             stamp: Stamp::default(),
             channel: None,
+            build: None,
+            heard_seats: 0,
             connection: None,
             untried: Vec::new(),
             early: Vec::new(),

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use countersign_net::{Heard, LinkError, Network, Observer, Refusal};
+use countersign_net::{Heard, LinkError, Network, Observer, Refusal, SEATS};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
@@ -15,7 +15,7 @@ use countersign_types::wire::policy::Breach;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
     Build, Charter, Hash, Identity, LinkEvent, Machine, Member, Message, Now, Outbox, Peer, ProcessId, Role,
-    SecretKey, Standing,
+    RulesVersion, SecretKey, Standing,
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -70,9 +70,13 @@ impl Cluster {
 
     fn start_at(&self, identity: Identity, listen: Option<SocketAddr>) -> Process {
         let charter = Arc::new(self.charter.clone());
-        let network = Network::new(identity, charter.clone(), listen).unwrap();
-        let (messages, events, downs) = Default::default();
-        Process { network, seen: Recorder { charter, messages, events, downs, work: Duration::ZERO } }
+        Process::new(Network::new(identity, charter.clone(), listen).unwrap(), charter)
+    }
+
+    fn start_loops(&self, id: ProcessId, loops: usize) -> Vec<Process> {
+        let charter = Arc::new(self.charter.clone());
+        let networks = Network::sharing_links(&identity(id), &charter, loops).unwrap();
+        networks.into_iter().map(|network| Process::new(network, charter.clone())).collect()
     }
 }
 
@@ -126,6 +130,11 @@ struct Process {
 }
 
 impl Process {
+    fn new(network: Network, charter: Arc<Charter>) -> Self {
+        let (messages, events, downs) = Default::default();
+        Self { network, seen: Recorder { charter, messages, events, downs, work: Duration::ZERO } }
+    }
+
     fn ping(&mut self, to: impl Into<Peer>, nonce: u64) {
         self.network.outbox().send(to, ping(nonce));
     }
@@ -217,6 +226,122 @@ fn guests_that_share_a_key_each_get_their_own_replies() {
     }
     run(&mut first, &mut node, |first, _| first.seen.messages == [(LOW.into(), 10, 0)]);
     run(&mut second, &mut node, |second, _| second.numbers() == [11]);
+}
+
+/// Each loop pings the node with its own number. Returns the guests that the node has taken them for.
+fn seat(loops: &mut [Process], node: &mut Process) -> Vec<Peer> {
+    for (number, it) in (0..).zip(loops) {
+        it.ping(LOW, number);
+        run(it, node, |_, node| node.numbers().contains(&number));
+    }
+    node.seen.messages.drain(..).map(|(guest, ..)| guest).collect()
+}
+
+fn links_of(guests: &[Peer]) -> usize {
+    std::collections::BTreeSet::from_iter(guests.iter().map(|it| it.guest as usize / SEATS)).len()
+}
+
+#[test]
+fn loops_share_one_link_and_each_is_a_guest_of_its_own() {
+    let cluster = Cluster::new();
+    let (mut loops, mut node) = (cluster.start_loops(ROUTER, SEATS), cluster.start(LOW));
+    let guests = seat(&mut loops, &mut node);
+    assert_eq!(links_of(&guests), 1);
+    let opened = Vec::from_iter(guests.iter().map(|&guest| (guest, LinkEvent::Opened(Build::THIS))));
+    assert_eq!(node.seen.events, opened);
+
+    // A message of many frames keeps its seat.
+    for (number, &guest) in (0..).zip(&guests) {
+        node.send_data(guest, number, 300 << 10);
+        node.fetch(guests[SEATS - 1 - usize::from(number)], 100 + u64::from(number));
+    }
+    run(&mut node, &mut cluster.start(HIGH), |_, _| {
+        loops.iter_mut().for_each(Process::turn);
+        loops.iter().all(|it| it.seen.messages.len() == 2)
+    });
+    for (number, it) in (0..).zip(&mut loops) {
+        it.seen.messages.sort();
+        assert_eq!(it.seen.messages, [(LOW.into(), number, 300 << 10), (LOW.into(), 115 - number, 0)]);
+    }
+
+    drop(loops);
+    run(&mut node, &mut cluster.start(HIGH), |node, _| !node.seen.downs.is_empty());
+    assert_eq!(node.seen.downs, guests);
+}
+
+#[test]
+fn every_loop_that_used_a_shared_link_hears_of_its_loss() {
+    let cluster = Cluster::new();
+    let (mut loops, mut node) = (cluster.start_loops(ROUTER, 3), cluster.start(LOW));
+    seat(&mut loops[..2], &mut node);
+    drop(node);
+    let [first, second, third] = &mut loops[..] else { unreachable!() };
+    run(first, second, |a, b| a.seen.downs == [LOW.into()] && b.seen.downs == [LOW.into()]);
+    third.turn();
+    assert_eq!(third.seen.downs, []);
+    third.ping(LOW, 0);
+    run(third, first, |third, _| third.seen.downs == [LOW.into()]);
+}
+
+#[test]
+fn loops_keep_links_of_their_own_until_the_upgrade_is_signed() {
+    let mut cluster = Cluster::new();
+    cluster.charter.rules = RulesVersion::SHARED;
+    let (mut loops, mut node) = (cluster.start_loops(ROUTER, 2), cluster.start(LOW));
+    assert_eq!(links_of(&seat(&mut loops, &mut node)), 2);
+}
+
+#[test]
+fn only_a_router_may_have_seats() {
+    let cluster = Cluster::new();
+    let (mut loops, mut approver) = (cluster.start_loops(COORDINATOR, 2), cluster.start(APPROVER));
+    loops[1].fetch(APPROVER, 1);
+    run(&mut loops[1], &mut approver, |it, approver| it.seen.downs.len() + approver.numbers().len() > 0);
+    assert_eq!(approver.numbers(), []);
+}
+
+#[test]
+fn a_node_cannot_fill_the_mail_of_a_loop_that_is_busy() {
+    const MESSAGES: usize = 100;
+    let cluster = Cluster::new();
+    let (mut loops, mut node) = (cluster.start_loops(ROUTER, 2), cluster.start(LOW));
+    let guests = seat(&mut loops, &mut node);
+    (0..MESSAGES).for_each(|_| node.send_data(guests[1], 1, 100 << 10));
+    for _ in 0..3 * MESSAGES {
+        node.turn();
+        loops[0].turn();
+    }
+    loops[1].turn();
+    assert!(loops[1].numbers().len() < MESSAGES / 4, "{}", loops[1].numbers().len());
+    run(&mut loops[1], &mut node, |it, _| it.numbers().len() == MESSAGES);
+}
+
+#[test]
+fn loops_on_threads_of_their_own_get_every_answer_in_order() {
+    const PINGS: u64 = 2_000;
+    let cluster = Cluster::new();
+    let mut node = cluster.start(LOW);
+    let ask = |(seat, mut it): (u64, Process)| {
+        std::thread::spawn(move || {
+            let (nonces, started) = (seat * PINGS..(seat + 1) * PINGS, Instant::now());
+            for (earlier, nonce) in nonces.clone().enumerate() {
+                it.ping(LOW, nonce);
+                while it.seen.messages.len() == earlier {
+                    assert!(started.elapsed() < PATIENCE, "{nonce} was never answered");
+                    it.network.turn(&mut it.seen, Duration::MAX, &mut |_, _| {}).unwrap();
+                }
+            }
+            assert_eq!(it.numbers(), Vec::from_iter(nonces));
+        })
+    };
+    let threads = Vec::from_iter((0..).zip(cluster.start_loops(ROUTER, 4)).map(ask));
+    while !threads.iter().all(|thread| thread.is_finished()) {
+        node.turn();
+        std::mem::take(&mut node.seen.messages)
+            .into_iter()
+            .for_each(|(from, nonce, _)| node.fetch(from, nonce));
+    }
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
 }
 
 #[test]

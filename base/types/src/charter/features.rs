@@ -30,6 +30,9 @@ pub enum Feature {
     /// A copy may ask for a [stream](crate::wire::image::ImageNote::Stream) of its image.
     StreamedImages,
 
+    /// A router's threads share their links, whose frames then say which thread a message is from or for.
+    SharedLinks,
+
     /// A merge draws a new window whenever the upper range can pay for one.
     MergesDraw,
 

@@ -19,6 +19,10 @@ pub(super) struct Account {
     pub read_bytes: usize,
     pub held_bytes: usize,
     pub guests: usize,
+    /// Beyond the first on each guest's link.
+    pub further_seats: usize,
+    /// What has been read from shared links, and not yet collected.
+    pub unclaimed_bytes: usize,
     /// The last two processes to have opened the link of a node or an approver, the later one second.
     pub users: [Option<super::rivals::User>; 2],
     /// The process that is believed to be at the member's address, and that address.
@@ -44,6 +48,8 @@ impl Account {
             read_bytes: 0,
             held_bytes: 0,
             guests: 0,
+            further_seats: 0,
+            unclaimed_bytes: 0,
             users: [None; 2],
             resident: None,
             is_contested: false,
@@ -67,7 +73,7 @@ impl Account {
 
     /// How long the key's messages may now take.
     pub fn credit(&self, now: Millis) -> Duration {
-        let may_read = self.read_bytes < KEY_READ_BYTES_PER_TURN;
+        let may_read = self.read_bytes.max(self.unclaimed_bytes) < KEY_READ_BYTES_PER_TURN;
         Duration::from_micros(if may_read { self.time_us.available(now, self.share) } else { 0 })
     }
 

@@ -7,6 +7,7 @@
 mod accounts;
 mod opening;
 mod rivals;
+mod seats;
 mod spacing;
 mod timing;
 mod traffic;
@@ -27,9 +28,11 @@ use mio::{Registry, Waker};
 use slab::Slab;
 
 use self::accounts::{Account, Stopwatch};
+use self::seats::further_seats;
+pub(crate) use self::seats::{seat_of, without_seat};
 pub(crate) use self::spacing::Spaced;
 use self::spacing::Spacing;
-use self::timing::Timing;
+pub(crate) use self::timing::Timing;
 use crate::greeting::{self, Stamp};
 use crate::limits::*;
 use crate::link::{Link, Stage};
@@ -63,6 +66,7 @@ pub(crate) struct Links {
     charter: Arc<Charter>,
     has_heard_of_upgrade: bool,
     listens: bool,
+    is_shared: bool,
     /// As of its start.
     place: countersign_types::Hash,
     tls: Tls,
@@ -139,6 +143,7 @@ impl Links {
             charter,
             has_heard_of_upgrade: false,
             listens,
+            is_shared: false,
             registry,
             resolver: Resolver::new(waker),
             stamp: Stamp { boot: getrandom::u64().map_err(io::Error::other)?, serial: 0 },
@@ -179,10 +184,11 @@ impl Links {
     /// are merely late makes more work than finishing them.
     pub fn advance(&mut self, steady_ms: Millis) {
         let earlier_ms = std::mem::replace(&mut self.steady_ms, steady_ms);
-        self.turn_ms = steady_ms - earlier_ms;
+        self.turn_ms = steady_ms.saturating_sub(earlier_ms);
         self.now += self.turn_ms.min(TICK_MS + TICK_MS / 4);
         // Reading the thread's clock is a system call, and turns within one millisecond are not worth one.
-        let work = if steady_ms == earlier_ms { Duration::ZERO } else { self.stopwatch.start_turn() };
+        let is_timed = steady_ms != earlier_ms && !self.is_shared;
+        let work = if is_timed { self.stopwatch.start_turn() } else { Duration::ZERO };
         if work > LONG_TURN {
             tracing::warn!(work_ms = work.as_millis() as u64, "a turn of the event loop took long");
         }
@@ -196,29 +202,33 @@ impl Links {
 
     /// Queues a message, and dials if need be. It is dropped if there is no room or the guest has left.
     pub fn send(&mut self, to: Peer, message: Message) {
+        let (seat, to) = (seat_of(to) as u8, without_seat(to));
         let Some(slot) = self.routes.get(&to).copied().or_else(|| self.plan_dial(to)) else { return };
         let (link, account) = (&mut self.table[slot], &self.accounts[&to.id]);
+        link.outgoing.used_seats |= 1 << seat;
         let is_crowded = account.held_bytes >= account.room_bytes(self.max_held_bytes)
             && link.counted_bytes >= IDLE_LINK_BYTES;
         match link.channel {
             None if !is_crowded => {
                 link.early_bytes += size_of::<Message>() + codec::size(&message);
-                link.early.push(message);
+                link.early.push((seat, message));
             }
             Some(channel) if !is_crowded || message.lane() == Lane::Liveness => {
-                self.encode(slot, channel.protocol, &message);
+                self.encode(slot, channel.protocol, seat, &message);
             }
             _ => return,
         }
         self.count_memory(slot);
     }
 
-    fn encode(&mut self, slot: Slot, protocol: Protocol, message: &Message) {
-        if !self.clear_to_send(slot, protocol, message) {
+    fn encode(&mut self, slot: Slot, protocol: Protocol, seat: u8, message: &Message) {
+        // UNTIL-SIGNED: the release before knows no seats.
+        if !self.clear_to_send(slot, protocol, message) || (seat != 0 && protocol != Protocol::NEWEST) {
             return;
         }
         let link = &mut self.table[slot];
         let Some(to) = link.peer.filter(|_| link.outgoing.has_room(message.lane())) else { return };
+        link.outgoing.seat(message.lane(), seat);
         match link.outgoing.push(protocol, message) {
             Ok(bytes) => {
                 link.spaced.note_queued(message);
@@ -343,6 +353,8 @@ impl Links {
             }
         }
         self.lost.push((peer, error));
+        let seats = further_seats(peer, link.heard_seats | link.outgoing.used_seats);
+        self.lost.extend(seats.map(|peer| (peer, LinkError::Closed)));
     }
 
     /// Makes a link the one that carries a peer's messages.
@@ -360,6 +372,7 @@ impl Links {
             let account = self.account(peer.id);
             account.held_bytes -= link.counted_bytes;
             account.guests -= usize::from(peer.guest != 0);
+            account.further_seats -= if peer.guest == 0 { 0 } else { link.heard_seats.count_ones() as usize };
             self.routes.remove(&peer);
         } else if let Some(connection) = &link.connection {
             self.strangers.remove(connection.address.ip(), slot);

@@ -186,7 +186,7 @@ impl Links {
                 self.stamp.serial += 1;
                 let welcome = Greeting::Welcome { stamp: self.stamp, build: Build::THIS };
                 self.table[slot].greet(&welcome)?;
-                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
+                self.open(slot, peer, (stamp, build), protocol)
             }
             (Stage::AwaitingHello, _, Err(LinkError::Version(_))) => {
                 self.refuse(slot, Refusal::OtherVersion).map(|()| None)
@@ -198,7 +198,7 @@ impl Links {
                 }
                 self.refusals.remove(&peer.id);
                 self.account(peer.id).resident = Some((stamp.boot, greeting::place(&self.charter, peer.id)));
-                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
+                self.open(slot, peer, (stamp, build), protocol)
             }
             (Stage::AwaitingWelcome, peer, Ok((Greeting::Refused(refusal), _))) => {
                 self.refusals.extend(peer.map(|peer| (peer.id, refusal)));
@@ -223,7 +223,7 @@ impl Links {
             return Err(Refusal::TooManyGuests);
         }
         loop {
-            self.last_guest = self.last_guest.checked_add(1).unwrap_or(1);
+            self.last_guest = self.last_guest.checked_add(SEATS as u32).unwrap_or(SEATS as u32);
             let guest = Peer { id, guest: self.last_guest };
             if !self.routes.contains_key(&guest) {
                 return Ok((guest, role));
@@ -262,7 +262,13 @@ impl Links {
         true
     }
 
-    fn open(&mut self, slot: Slot, peer: Peer, stamp: Stamp, protocol: Protocol) -> Result<(), LinkError> {
+    fn open(
+        &mut self,
+        slot: Slot,
+        peer: Peer,
+        (stamp, build): (Stamp, Build),
+        protocol: Protocol,
+    ) -> Result<Option<(Peer, LinkEvent)>, LinkError> {
         tracing::debug!(peer = self.charter.name(peer.id), guest = peer.guest, %protocol, "link opened");
         if self.retries.remove(&peer).is_some_and(|retry| retry.was_silent) {
             self.redials.refund(REDIALS_PER_OPENED_LINK);
@@ -270,11 +276,12 @@ impl Links {
         let from = self.charter.role(peer.id).ok_or(LinkError::WrongKey)?;
         let link = &mut self.table[slot];
         link.open(stamp, Channel { from, to: self.role, protocol }, self.now);
-        (link.untried, link.early_bytes) = (Vec::new(), 0);
-        for message in std::mem::take(&mut link.early) {
-            self.encode(slot, protocol, &message);
+        (link.untried, link.early_bytes, link.build) = (Vec::new(), 0, Some(build));
+        for (seat, message) in std::mem::take(&mut link.early) {
+            self.table[slot].outgoing.used_seats |= 1 << seat;
+            self.encode(slot, protocol, seat, &message);
         }
-        Ok(())
+        Ok(Some((peer, LinkEvent::Opened(build))))
     }
 
     fn refuse(&mut self, slot: Slot, refusal: Refusal) -> Result<(), LinkError> {

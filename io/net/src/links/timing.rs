@@ -6,7 +6,7 @@ use super::Slot;
 use crate::limits::SLEEP_OVERRUN;
 use crate::link::Link;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Timing {
     #[default]
     Idle,
