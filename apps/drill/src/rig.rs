@@ -271,10 +271,7 @@ impl Rig<'_> {
 
     /// What each approver that answers says of the cluster.
     pub fn statuses(&mut self) -> Result<BTreeMap<ProcessId, Status>> {
-        let status = |(approver, answer)| match answer {
-            Answer::Status(status) => Some((approver, *status)),
-            _ => None,
-        };
+        let status = |(approver, answer): (_, Answer)| Some((approver, answer.into_status()?));
         let answers = self.until("the approvers have heard from everyone", |rig| {
             let answers = rig.ask(&Question::Status)?;
             Ok(answers.values().all(|answer| !matches!(answer, Answer::Listening)).then_some(answers))
@@ -322,6 +319,7 @@ impl Rig<'_> {
             (any(&|status| status.under_replicated > 0), "some ranges are short of healthy copies"),
             (statuses.values().all(is_behind) || !self.view.is_swept, "the drill is still reading the log"),
             (self.map().orders().any(is_owed) || self.view.planner.backlog.due().len() > 0, "moves are due"),
+            (self.map().dial().is_some_and(|dial| dial.pause.is_none()), "ranges follow a change of cells"),
         ];
         Ok(ailments.into_iter().find(|(holds, _)| *holds).map(|(_, ailment)| ailment))
     }

@@ -51,6 +51,9 @@ pub struct Status<Keys = Span> {
     /// Pairs of ranges that are coming together, and all that have merged.
     pub merges_open: u64,
     pub merges_done: u64,
+    /// Never sent as a part of this. See [`Answer::into_status`](crate::wire::control::Answer::into_status).
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub dial: Option<DialStatus>,
     /// The pace at which moves have lately finished.
     pub moves_per_minute: u64,
     /// Estimates from the nodes' heartbeats. A key counts once, and its bytes once for each copy.
@@ -83,6 +86,36 @@ impl<Keys> Status<Keys> {
             )
         })
     }
+}
+
+/// How far ranges have followed the last change of cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DialStatus {
+    /// The thousandths of all ranges that the dial has passed.
+    pub per_mille: u16,
+    pub pause: Option<Pause>,
+}
+
+impl std::fmt::Display for DialStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let pause = match self.pause {
+            None => "",
+            Some(Pause::Repair) => ", and waits for repairs",
+            Some(Pause::SilentNode) => ", and waits for a silent node",
+            Some(Pause::Held) => ", and operators hold it",
+        };
+        write!(f, "the dial has passed {}.{}% of the ranges{pause}", self.per_mille / 10, self.per_mille % 10)
+    }
+}
+
+/// Why the dial takes no step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Pause {
+    Repair,
+    SilentNode,
+    /// By operators.
+    Held,
 }
 
 /// The ranges that have long been failing one router's requests for one reason.

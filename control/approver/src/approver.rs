@@ -287,7 +287,10 @@ impl Approver {
             Question::Status | Question::Endangered { .. } if self.view().is_listening(now) => {
                 Answer::Listening
             }
-            Question::Status => Answer::Status(Box::new(self.status(now))),
+            Question::Status => match (Box::new(self.status(now)), self.chain.map().dial()) {
+                (status, Some(dial)) => Answer::StatusAndDial(status, dial),
+                (status, None) => Answer::Status(status),
+            },
             Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
             Question::Alerts { date_ms } => {
                 Answer::Alerts(self.alerts.list(now, date_ms, self.chain.charter()))

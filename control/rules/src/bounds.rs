@@ -76,6 +76,11 @@ pub const ENDED_HOLD_MS: Millis = DAY_MS;
 pub const DEAD_PERCENT: usize = 15;
 /// How many deaths a cell repairs by itself, unless two of its racks hold more. Further ones send ranges to other cells.
 pub const DEATHS_WITHIN_CELL: usize = 4;
+/// The most ranges that a step of the dial passes. Every process works out their windows, which takes a few milliseconds.
+pub const RANGES_PER_STEP: usize = 8_192;
+pub const LEAST_STEP_MS: Millis = 1_000;
+/// The dial goes on once no more than one in this many of a step's ranges have yet to arrive.
+pub const STEP_LEFT_OVER: u32 = 8;
 
 /// The cluster's budget of splits that ranges ask for. A minute's worth may come at once.
 pub const SPLITS_PER_MINUTE: u32 = 1_200;

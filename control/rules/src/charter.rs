@@ -98,11 +98,6 @@ pub enum CharterError {
     UnfitCell { cell: u16, shortage: Shortage },
     #[error("cells of {size} nodes are too small; the least is {least}, and about 15 is usual")]
     CellSize { size: u16, least: usize },
-    #[error(
-        "a running cluster can neither be given its first cells nor lose them, since nearly every copy would be ordered \
-         to move at once; only a new cluster gets cells"
-    )]
-    CellsAtOnce,
 }
 
 /// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
@@ -174,9 +169,6 @@ pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), Charter
     next.rules.check_known()?;
     if next.rules < current.rules {
         return Err(CharterError::RulesLowered(current.rules));
-    }
-    if current.cells().is_empty() != next.cells().is_empty() {
-        return Err(CharterError::CellsAtOnce);
     }
     let kept = former_keys_kept(current);
     for (index, was) in current.members.iter().enumerate() {
@@ -282,12 +274,9 @@ pub fn check_cell_size(size: u16) -> Result<(), CharterError> {
 }
 
 fn check_cells(charter: &Charter) -> Result<(), CharterError> {
-    let cells @ Cells { size, held_back, list } = &charter.seventh.cells;
-    if *cells == Cells::default() {
+    let Cells { size, list, .. } = &charter.seventh.cells;
+    if *size == 0 && list.is_empty() {
         return Ok(());
-    }
-    if *held_back > 0 {
-        return Err(CharterError::BeyondRules(charter.rules));
     }
     check_cell_size(*size)?;
     let (mut placed, mut last) = (BTreeSet::new(), None);

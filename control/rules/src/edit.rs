@@ -8,6 +8,7 @@ use countersign_types::block::Head;
 use countersign_types::order::Order;
 use countersign_types::{Charter, Height, RangeId};
 
+use crate::dial::Dial;
 use crate::map::{Map, State};
 use crate::outcome::{Applied, Dismissal, Event};
 use crate::ranges::Range;
@@ -101,7 +102,11 @@ impl<'a> Edit<'a> {
     pub fn change_layout(&mut self) {
         let State { history, height, .. } = &mut self.map.state;
         (history.layout_changed_at, history.changed_at) = (*height, *height);
-        self.map.follow_layout();
+        if self.map.follow_layout().has_other_cells_than(&self.map.layout) {
+            self.map.state.dial = Some(Dial::default());
+        }
+        let state = &mut self.map.state;
+        state.dial.iter_mut().for_each(|dial| dial.wait_anew(state.time_ms));
         self.degraded_outdated = true;
         self.undo.iter_mut().for_each(|undo| undo.layout_changed = true);
     }

@@ -13,6 +13,7 @@
 //! | `liveness` | R9: deaths and revivals |
 //! | `coordinators`, `drift`, `history` | Whose turn it is; leaning moves; what changed when |
 //! | `map` | All of those together, and R8 |
+//! | `dial` | Which ranges may follow a change of cells yet |
 //! | `edit` | Changing a map so that it can be changed back |
 //! | `entries` | What each kind of entry needs and does, R10 among them |
 //! | `blame` | Whether a refused command proves guilt. No safety rule depends on it |
@@ -24,6 +25,7 @@ mod blame;
 pub mod bounds;
 mod charter;
 mod coordinators;
+mod dial;
 mod drift;
 mod edit;
 mod entries;
@@ -47,6 +49,7 @@ pub use charter::{
     CharterError, check_cell_size, check_charter, check_genesis, check_name, check_succession,
     former_keys_kept, is_boundary,
 };
+pub use dial::Forecast;
 pub use edit::UndoLog;
 pub use entries::merges::{Hindrance, check_operator_merge, check_unpin};
 pub use entries::operators::{check_rebuild, check_waiver, first_id_after_epoch};
@@ -62,5 +65,5 @@ pub use ranges::{Load, SplitReason};
 pub use refusal::Refusal;
 pub use replay::{BlockContext, DryRun, PendingBlock};
 pub use shares::Shares;
-pub use watch::{Backlog, OVERFILL_HOURS, Overfill, Pairing, full_batch};
+pub use watch::{Backlog, OVERFILL_HOURS, Overfill, Pairing, chosen_nodes, full_batch};
 pub use whole::{Account, Copies};

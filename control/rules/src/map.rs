@@ -8,8 +8,8 @@ use countersign_types::charter::Cell;
 use countersign_types::command::Route;
 use countersign_types::order::{Cause, Order, Seat, Shape, Task, Voters};
 use countersign_types::{
-    Charter, ClusterId, CopyId, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, RulesVersion,
-    Signable, Signed, Span, Standing, Version,
+    Charter, ClusterId, CopyId, Feature, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role,
+    RulesVersion, Signable, Signed, Span, Standing, Version,
 };
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use crate::bounds::{MAX_VOTERS, REST_FACTOR};
 use crate::charter::{CharterError, check_charter, check_genesis};
 use crate::coordinators::Coordinators;
+use crate::dial::Dial;
 use crate::drift::Drift;
 use crate::entry::{Incarnation, Move, Testimony};
 use crate::history::History;
@@ -61,6 +62,9 @@ pub(crate) struct State {
     /// It is encoded after the ranges, and only under the rules that have it.
     #[serde(skip)]
     pub since_v3: SinceV3,
+    /// Likewise, and last. It is there only while ranges follow a change of cells.
+    #[serde(skip)]
+    pub dial: Option<Dial>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -132,12 +136,13 @@ impl Map {
         Self { charter_hash: Hash::of("map-charter", &charter), charter, state, ranges, layout }
     }
 
-    /// Must follow any change to the charter or to who is dead.
-    pub(crate) fn follow_layout(&mut self) {
+    /// Must follow any change to the charter or to who is dead. Returns the layout before.
+    pub(crate) fn follow_layout(&mut self) -> Layout {
         self.charter_hash = Hash::of("map-charter", &self.charter);
-        self.layout = Layout::new(&self.charter, |node| self.state.liveness.is_dead(node));
+        let layout = Layout::new(&self.charter, |node| self.state.liveness.is_dead(node));
         self.ranges.set_members(self.charter.members.len());
-        self.ranges.regroup(&self.layout);
+        self.ranges.regroup(&layout);
+        std::mem::replace(&mut self.layout, layout)
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -150,7 +155,11 @@ impl Map {
 
     pub fn digest(&self) -> Hash {
         let first = (self.charter_hash, &self.state, self.ranges.root());
-        self.since_v3().map_or_else(|| Hash::of("map", &first), |more| Hash::of("map", &(&first, more)))
+        match (self.since_v3(), &self.state.dial) {
+            (None, _) => Hash::of("map", &first),
+            (Some(more), None) => Hash::of("map", &(&first, more)),
+            (Some(more), Some(dial)) => Hash::of("map", &(&first, more, dial)),
+        }
     }
 
     fn since_v3(&self) -> Option<&SinceV3> {
@@ -480,6 +489,7 @@ impl Map {
             require(range.partner().is_none(), Refusal::Merging)?;
             self.balance_moves_left()?;
         }
+        require(cause != Cause::Stray || !self.holds_back(&placement), Refusal::AheadOfDial)?;
         let (add, remove) = (request.add.first().copied(), request.remove.first().copied());
         require(
             !remove.zip(add).is_some_and(|(from, to)| self.leaves_lost_site(from, to)),
@@ -518,17 +528,16 @@ impl Map {
         self.ranges.index().repairable.iter().any(|&id| matches!(self.due(id), Some(Ok(_))))
     }
 
-    /// The range's most urgent move. `None` if it needs none, or has an open order.
+    /// The range's most urgent move. `None` if it needs none, has an open order, or waits for the dial.
     pub fn due(&self, id: RangeId) -> Option<Result<Due, Obstacle>> {
         let range = self.ranges.get(id)?;
         if range.healthy(&self.layout).count() < range.majority() {
             return Some(Err(Obstacle::NoMajority));
         }
-        let is_barred = |from, to| self.leaves_lost_site(from, to);
-        range
-            .order()
-            .is_none()
-            .then(|| Placement::new(self.shares(), range).due(self.time_ms(), is_barred))?
+        let placement = range.order().is_none().then(|| Placement::new(self.shares(), range))?;
+        let mut needs = placement.needs();
+        needs.retain(|&(cause, _)| cause != Cause::Stray || !self.holds_back(&placement));
+        placement.due(&needs, self.time_ms(), |from, to| self.leaves_lost_site(from, to))
     }
 
     /// R9: whether the move takes a copy out of a site whose nodes wait for operators' leave to die.
@@ -561,8 +570,8 @@ impl Map {
         let Some(mut range) = self.ranges.get(id).filter(is_whole).cloned() else { return Nodes::new() };
         range.activity_mut().tie = Tie::None;
         range.skip(node, (None, Millis::MAX), usize::MAX);
-        let due =
-            Placement::new(self.shares(), &range).due(self.time_ms(), |_, _| false).and_then(Result::ok);
+        let placement = Placement::new(self.shares(), &range);
+        let due = placement.due(&placement.needs(), self.time_ms(), |_, _| false).and_then(Result::ok);
         due.filter(|_| range.order().is_none()).map_or_else(Nodes::new, |due| due.destinations)
     }
 
@@ -628,6 +637,9 @@ impl Serialize for Map {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let first = (&self.charter, &self.state, self.ranges.slots());
         match self.since_v3() {
+            Some(more) if self.charter.has(Feature::SeventhSettings) => {
+                (first, more, self.state.dial).serialize(to)
+            }
             Some(more) => (first, more).serialize(to),
             None => first.serialize(to),
         }
@@ -637,7 +649,7 @@ impl Serialize for Map {
 /// A checkpoint is decoded before its digest can be checked, so it may be any lie.
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_tuple(2, Parts)
+        from.deserialize_tuple(3, Parts)
     }
 }
 
@@ -657,6 +669,9 @@ impl<'de> Visitor<'de> for Parts {
         check_charter(&charter).map_err(A::Error::custom)?;
         if charter.rules >= RulesVersion::V3 {
             state.since_v3 = parts.next_element()?.ok_or_else(cut_short)?;
+        }
+        if charter.has(Feature::SeventhSettings) {
+            state.dial = parts.next_element()?.ok_or_else(cut_short)?;
         }
         let is_sound = |range: &Range| {
             range.voters.len() <= MAX_VOTERS

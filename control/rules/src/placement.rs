@@ -308,8 +308,7 @@ impl<'a> Placement<'a> {
     /// already shares most with the new window leaves first.
     fn is_first_to_leave(&self, node: ProcessId) -> bool {
         let shared = |voter| self.window.iter().map(|&to| self.shared_across(voter, to)).sum::<u32>();
-        let mut strays = self.healthy.iter().filter(|voter| !self.window.contains(voter));
-        !self.shares.layout.has_cells() || strays.all(|&other| shared(other) <= shared(node))
+        !self.shares.layout.has_cells() || self.strays().all(|other| shared(other) <= shared(node))
     }
 
     /// For the same reason the copy goes to a node that shares least with the voters that stay. That comes before a node's
@@ -345,6 +344,10 @@ impl<'a> Placement<'a> {
 
     /// Whether a healthy copy is outside the window, or shares its site or rack although the window has an emptier one.
     fn is_stray(&self, node: ProcessId) -> bool {
+        self.healthy.contains(&node) && (!self.window.contains(&node) || self.has_emptier_place(node))
+    }
+
+    fn has_emptier_place(&self, node: ProcessId) -> bool {
         let layout = self.shares.layout;
         let others: Nodes = self.healthy.iter().copied().filter(|&other| other != node).collect();
         let sharing = company(layout, node, &others);
@@ -352,18 +355,32 @@ impl<'a> Placement<'a> {
             RulesVersion::V1 => layout.on_rack_of(*other, &self.healthy) == 0,
             _ => company(layout, *other, &others) < sharing && !self.healthy.contains(other),
         };
-        let crowded = || sharing > (0, 0) && self.window.iter().any(is_emptier);
-        self.healthy.contains(&node) && (!self.window.contains(&node) || crowded())
+        sharing > (0, 0) && self.window.iter().any(is_emptier)
     }
 
-    /// The most urgent move of a range that has a majority and no open order, if it needs any.
+    pub fn is_crowded(&self) -> bool {
+        self.healthy.iter().any(|&node| self.has_emptier_place(node))
+    }
+
+    /// The healthy voters that are outside the window.
+    pub fn strays(&self) -> impl Iterator<Item = ProcessId> {
+        self.healthy.iter().copied().filter(|node| !self.window.contains(node))
+    }
+
+    /// The nodes of the window that have no copy.
+    pub fn spares(&self) -> impl Iterator<Item = ProcessId> {
+        self.window.iter().copied().filter(|&node| self.range.seat_of(node).is_none())
+    }
+
+    /// The first of these [needs](Self::needs) that can be met, for a range that has a majority and no open order.
     /// It makes none that `is_barred`, given its two ends.
     pub fn due(
         &self,
+        needs: &[(Cause, Option<ProcessId>)],
         time_ms: Millis,
         is_barred: impl Fn(ProcessId, ProcessId) -> bool,
     ) -> Option<Result<Due, Obstacle>> {
-        let (version, needs) = (self.range.version, self.needs());
+        let version = self.range.version;
         let feasible = needs.iter().find_map(|&(cause, remove)| {
             if cause == Cause::Resize && remove.is_some() {
                 return Some(Due {

@@ -161,6 +161,10 @@ pub enum Refusal {
     SharedSite,
     #[error("R9: the node's site is down, so its death needs operators' signatures")]
     SiteDown,
+
+    // Since version 7.
+    #[error("R8: the cells have changed, and the dial has yet to reach this range")]
+    AheadOfDial,
 }
 
 pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {

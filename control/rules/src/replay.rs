@@ -159,6 +159,8 @@ impl PendingBlock<'_> {
             if !ranges.index().unseeded.is_empty() {
                 state.draw.get_or_insert(state.height);
             }
+            self.0.find_degraded();
+            self.0.map.turn_dial();
             self.0.hash();
         }
         &self.0.applied

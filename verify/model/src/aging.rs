@@ -109,7 +109,8 @@ pub fn print(size: Size, plan: Plan) {
 mod tests {
     use super::*;
 
-    const SIZE: Size = Size { nodes: 24, racks: 8, sites: 0, cell_size: None, ranges: 1, seed: 1, rules: 2 };
+    const SIZE: Size =
+        Size { nodes: 24, racks: 8, sites: 0, cell_size: None, pace: 0, ranges: 1, seed: 1, rules: 2 };
     const YEAR: Plan = Plan { days: 365, keep: 38, ranges_per_day: 1, spare_one_in: 0, seeds: 1 };
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use countersign_rules::Map;
+use countersign_rules::{Map, chosen_nodes};
 use countersign_types::{ProcessId, RangeId, Role, Standing};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -38,7 +38,10 @@ impl Owned {
             Pick::Random => {
                 all.sample(&mut Xoshiro256PlusPlus::seed_from_u64(!seed), count).copied().collect()
             }
-            Pick::Chosen => greedy(map, &all, count),
+            Pick::Chosen => {
+                let voters = |range| map.voters(range).iter().map(|seat| seat.node).collect();
+                chosen_nodes(&Vec::from_iter(map.ranges().map(voters)), count).0
+            }
             Pick::Window => ranking(map).take(count).collect(),
             Pick::Fringe => {
                 let beyond = ranking(map).skip(map.window(VALUABLE).len());
@@ -60,23 +63,6 @@ impl Owned {
     pub fn copies_of(&self, map: &Map, range: RangeId) -> usize {
         map.voters(range).iter().filter(|seat| self.has(seat.node)).count()
     }
-}
-
-/// The pair that shares most, and then each time the node that makes most majorities.
-fn greedy(map: &Map, all: &[ProcessId], count: usize) -> Vec<ProcessId> {
-    let most_shared = |&node: &ProcessId| all.iter().map(|&other| map.shares().in_common(node, other)).max();
-    let mut nodes = Vec::from_iter(all.iter().copied().max_by_key(most_shared));
-    while nodes.len() < count {
-        let mut gains = vec![0; map.charter().members.len()];
-        for voters in map.ranges().map(|range| map.voters(range)) {
-            if voters.iter().filter(|seat| nodes.contains(&seat.node)).count() == 1 {
-                voters.iter().for_each(|seat| gains[usize::from(seat.node.0)] += 1);
-            }
-        }
-        let free = all.iter().copied().filter(|node| !nodes.contains(node));
-        nodes.push(free.max_by_key(|node| gains[usize::from(node.0)]).expect("it takes only some nodes"));
-    }
-    nodes
 }
 
 /// The valuable key's window, then the one that it would have without those nodes, and so on.

@@ -4,7 +4,6 @@ use std::fmt::Write;
 use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
-use countersign_testbed::Testbed;
 use countersign_types::{Millis, Role};
 use rayon::prelude::*;
 
@@ -64,6 +63,9 @@ pub struct Plan {
     /// The attacker can also stop honest nodes, and so chooses the cell that loses half of its own.
     #[arg(long)]
     pub stops_nodes: bool,
+    /// The cluster begins without cells, and operators sign them on this day.
+    #[arg(long)]
+    pub migrate_on: Option<u32>,
     /// Runs each case this often, with one seed after another.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub seeds: u64,
@@ -98,9 +100,14 @@ pub struct Run {
 }
 
 impl Run {
-    fn new(size: Size, start: Testbed, owned: Owned, case: Case, plan: &Plan) -> Self {
+    fn new(size: Size, nodes: usize, case: Case, plan: &Plan) -> Self {
+        let start =
+            if plan.migrate_on.is_some() { Size { cell_size: Some(0), ..size } } else { size }.testbed();
+        let owned = Owned::pick(&start.map, plan.pick, nodes, size.seed);
+        let migration =
+            plan.migrate_on.map(|day| (day, size.cell_size.unwrap_or(start.map.charter().usual_cell_size())));
         let mut world = World::new(size, start, owned.clone(), case.tactics());
-        world.stops_nodes = plan.stops_nodes;
+        (world.stops_nodes, world.migration) = (plan.stops_nodes, migration);
         let multiple = |world: &World| {
             let [own, mean] =
                 [Exposure::by_chance, Exposure::without_cells].map(|of| of(world.map(), &owned, size.ranges));
@@ -139,12 +146,7 @@ impl Run {
 
 pub fn run(size: Size, plan: &Plan) -> Vec<Row> {
     let row = |(nodes, case)| {
-        let run = |offset| {
-            let size = Size { seed: size.seed.wrapping_add(offset), ..size };
-            let start = size.testbed();
-            let owned = Owned::pick(&start.map, plan.pick, nodes, size.seed);
-            Run::new(size, start, owned, case, plan)
-        };
+        let run = |offset| Run::new(Size { seed: size.seed.wrapping_add(offset), ..size }, nodes, case, plan);
         Row { nodes, case, runs: (0..plan.seeds).into_par_iter().map(run).collect() }
     };
     let rows = plan.owned.iter().flat_map(|&nodes| plan.cases.iter().map(move |&case| (nodes, case)));
@@ -200,9 +202,10 @@ mod tests {
             seeds: 1,
             merge_one_in: None,
             stops_nodes: false,
+            migrate_on: None,
         };
         let rows = run(
-            Size { nodes: 60, racks: 20, sites: 0, cell_size: None, ranges: 3_000, seed: 1, rules },
+            Size { nodes: 60, racks: 20, sites: 0, cell_size: None, pace: 0, ranges: 3_000, seed: 1, rules },
             &plan,
         );
         assert_eq!(crate::plot::svg(&rows).matches("<polyline").count(), cases.len());

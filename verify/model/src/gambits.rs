@@ -213,7 +213,7 @@ mod tests {
     use super::*;
 
     const SIZE: Size =
-        Size { nodes: 120, racks: 30, sites: 0, cell_size: None, ranges: 3_000, seed: 1, rules: 2 };
+        Size { nodes: 120, racks: 30, sites: 0, cell_size: None, pace: 0, ranges: 3_000, seed: 1, rules: 2 };
 
     #[test]
     fn neither_splits_by_size_nor_merges_give_draws_without_end() {

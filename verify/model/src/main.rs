@@ -73,6 +73,9 @@ struct Size {
     /// Decides the windows and the failures.
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
+    /// The most copies that a step of the dial brings a node [default: the usual number]
+    #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
+    pace: u16,
     /// The version of the rules.
     #[arg(long, global = true, default_value_t = RulesVersion::NEWEST.0)]
     rules: u32,
@@ -84,6 +87,7 @@ impl Size {
         (genesis.seed, genesis.charter.rules) = (Hash::of("model", &self.seed), RulesVersion(self.rules));
         give_sites(&mut genesis.charter, self.sites.into());
         if genesis.charter.has(Feature::SeventhSettings) {
+            genesis.charter.seventh.cells.pace = self.pace;
             genesis.charter.deal_cells(self.cell_size.unwrap_or(genesis.charter.usual_cell_size()));
         }
         genesis

@@ -26,6 +26,8 @@ const CELL_LOSS_DAYS: [u32; 2] = [11, 26];
 const NEW_RACK_DAY: u32 = 15;
 /// One range in this many splits each day, so the ranges grow by a tenth in a month.
 const RANGES_PER_DAILY_SPLIT: usize = 300;
+/// So that a move into cells lasts for days, and meets their failures.
+const STEPS_BETWEEN_EVENTS: usize = 8;
 /// The planner scans about this many ranges at a time.
 const RANGES_PER_PLAN: usize = 8_000;
 
@@ -42,6 +44,8 @@ pub struct World {
     pub paired_ms: Option<Millis>,
     /// Whether the cell that loses nodes is the one in which the attacker has most, and not a random one.
     pub stops_nodes: bool,
+    /// On this day operators sign cells of this size.
+    pub migration: Option<(u32, u16)>,
     pairing: Pairing,
     owned: Owned,
     overfill: Overfill,
@@ -69,6 +73,7 @@ impl World {
             warned_ms: None,
             paired_ms: None,
             stops_nodes: false,
+            migration: None,
             pairing: Pairing::default(),
             overfill: Overfill::default(),
             start_ms: log.time_ms,
@@ -103,6 +108,9 @@ impl World {
 
     /// Days count from 1. Each ends with every node alive and no work due.
     pub fn live(&mut self, day: u32) {
+        if let Some((_, size)) = self.migration.filter(|it| it.0 == day) {
+            self.log.amend(|charter| charter.seventh.cells.size = size);
+        }
         self.play_dead(day);
         self.split_at_will();
         let failing = self.failing_nodes(day);
@@ -273,8 +281,19 @@ impl World {
         self.owned.copies_of(self.map(), range)
     }
 
-    /// Runs the coordinator until it has nothing more to propose.
+    /// Runs the coordinator until it has nothing more to propose, and lets the dial take some steps.
     pub fn settle(&mut self) {
+        self.work_off();
+        let mut steps = 0;
+        while self.map().dial().is_some_and(|dial| dial.pause.is_none()) && steps < STEPS_BETWEEN_EVENTS {
+            let moves = self.map().moves_done();
+            self.wait(self.map().charter().limits.dead_after_ms);
+            self.work_off();
+            steps += usize::from(self.map().moves_done() > moves);
+        }
+    }
+
+    fn work_off(&mut self) {
         loop {
             let commands = self.plan();
             if commands.is_empty() {

@@ -77,6 +77,8 @@ pub enum Mode {
     Outages,
     /// The same in three sites, of which one at a time is lost.
     Sites,
+    /// As the first, while the cluster moves into cells, and operators hold that, turn it back and choose other sizes.
+    Dial,
     /// As the first, but disks also lose writes while other copies are silent for long.
     Disks,
     /// As the first, but a disk also loses writes after it has shut a voter out, beside a leader whose own disk lags.
@@ -145,6 +147,8 @@ fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
             world.endure_outages()?
         } else if mode == Mode::Sites {
             world.lose_sites()?
+        } else if mode == Mode::Dial {
+            world.move_into_cells()?
         } else {
             world.weather_storms()?
         }

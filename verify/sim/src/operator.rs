@@ -105,6 +105,7 @@ impl World<'_> {
             match self.random.random_range(0..6) {
                 0 => self.order_split(),
                 1 => self.allow_merges(),
+                2 if self.mode == Mode::Dial => self.steer_dial(),
                 2 | 3 => self.rotate_any_key(),
                 _ => self.amend(),
             }

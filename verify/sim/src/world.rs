@@ -124,7 +124,11 @@ impl Drop for World<'_> {
 impl<'a> World<'a> {
     pub fn new(seed: u64, mode: Mode, feeders: usize, tracer: Option<Tracer<'a>>) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let draw = if mode == Mode::Sites { Scenario::draw_for_sites } else { Scenario::draw };
+        let draw = match mode {
+            Mode::Sites => Scenario::draw_for_sites,
+            Mode::Dial => Scenario::draw_for_dial,
+            _ => Scenario::draw,
+        };
         let mut scenario = draw(&mut random, feeders, crate::SEEDS_IN_CELLS.contains(&seed));
         if mode == Mode::Outages {
             scenario.keep_only_outages(&mut random);

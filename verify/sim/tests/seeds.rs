@@ -58,6 +58,16 @@ fn they_hold_in_cells() {
 }
 
 #[test]
+fn they_hold_while_a_cluster_moves_into_cells_and_back() {
+    let total = run_all(Mode::Dial, 0..12);
+    let meanwhile = ["deaths", "splits", "merges"].map(|what| format!("{what} while the dial turns"));
+    let steering = ["steps of the dial", "operator: dial held", "operator: no cells", "operator: drain"];
+    for what in meanwhile.iter().map(String::as_str).chain(steering) {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+}
+
+#[test]
 fn they_hold_on_the_real_log_and_store_and_a_seed_still_decides_everything() {
     let again = || run(5, Mode::Sectors, None).map(|tally| tally.to_string());
     let (total, (first, second)) = rayon::join(|| run_all(Mode::Sectors, 0..5), || rayon::join(again, again));

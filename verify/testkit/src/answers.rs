@@ -17,10 +17,18 @@ pub struct Status {
     pub merges_done: u64,
     #[serde(default)]
     pub merges_open: u64,
+    #[serde(default)]
+    pub dial: Option<Dial>,
     pub log_height: u64,
     pub coordinator: Option<String>,
     pub blocked: Vec<String>,
     pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Dial {
+    pub per_mille: u16,
+    pub pause: Option<String>,
 }
 
 impl Status {
@@ -34,6 +42,8 @@ impl Status {
 pub struct NodeStatus {
     pub name: String,
     pub rack: String,
+    #[serde(default)]
+    pub cell: Option<u16>,
     pub state: String,
     pub copies: u64,
     pub leaders: u64,

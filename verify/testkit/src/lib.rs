@@ -25,7 +25,7 @@ mod standstills;
 
 use std::time::{Duration, Instant};
 
-pub use answers::{Alert, Audit, Location, NodeStatus, Status};
+pub use answers::{Alert, Audit, Dial, Location, NodeStatus, Status};
 pub use client::{Client, Reply, Routers};
 pub use cluster::{Cluster, Member, Spec};
 pub use dev::Dev;

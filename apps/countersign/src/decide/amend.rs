@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
-use countersign_rules::CharterError;
 use countersign_types::{Charter, Feature, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
 
 use super::rotation::with_key;
@@ -57,11 +56,23 @@ pub enum Amendment {
         #[arg(required = true, value_name = "SITE=RACK,...")]
         sites: Vec<String>,
     },
-    /// Deal the nodes into cells of another size. Each node that changes its cell gives up all its copies
+    /// Move into cells, or into cells of another size, a few ranges at a time. It shows the price first
     Cells {
         /// Nodes in a cell [default: 15, or 30 with sites]
         #[arg(long, alias = "cell-size", value_name = "N", value_parser = parse_cell_size)]
         size: Option<u16>,
+        /// Have no cells. That turns a move into them back
+        #[arg(long, conflicts_with = "size")]
+        none: bool,
+        /// Stop the dial, so that the ranges which it has not reached stay where they are
+        #[arg(long)]
+        hold: bool,
+        /// Let it go on
+        #[arg(long, conflicts_with = "hold")]
+        resume: bool,
+        /// The most copies that one step of the dial brings a node, or takes from it. It is 16 at first
+        #[arg(long, value_name = "COPIES", value_parser = clap::value_parser!(u16).range(1..))]
+        pace: Option<u16>,
     },
     /// Keep nodes from being declared dead during maintenance
     Hold {
@@ -162,9 +173,16 @@ impl Amendment {
                 member.weight = weight.unwrap_or(member.weight);
             }
             Self::Sites { sites } => assign_sites(&mut next, sites)?,
-            Self::Cells { size } => {
-                ensure!(!was.cells().is_empty(), CharterError::CellsAtOnce);
-                next.seventh.cells.size = size.unwrap_or(was.usual_cell_size());
+            Self::Cells { size, none, hold, resume, pace } => {
+                ensure!(
+                    was.has(Feature::SeventhSettings),
+                    "these rules have no cells; first sign `draft upgrade`"
+                );
+                let (cells, only_steers) = (&mut next.seventh.cells, *hold || *resume || pace.is_some());
+                let size = none.then_some(0).or(*size).or((!only_steers).then(|| was.usual_cell_size()));
+                cells.is_held =
+                    *hold || (cells.is_held && !resume && size.is_none_or(|size| size == cells.size));
+                (cells.size, cells.pace) = (size.unwrap_or(cells.size), pace.unwrap_or(cells.pace));
             }
             Self::Hold { nodes, time: Time(time_ms) } => {
                 let until_ms =

@@ -82,8 +82,12 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
 
 fn cells(was: &Charter, next: &Charter) -> Vec<String> {
     let size = |charter: &Charter| {
-        let Cells { size, held_back, list: _ } = charter.seventh.cells;
-        [("cell size", size.to_string()), ("64ths held back from cells", held_back.to_string())]
+        let Cells { size, pace: _, is_held, list: _ } = charter.seventh.cells;
+        [
+            ("cell size", if size == 0 { String::new() } else { size.to_string() }),
+            ("the dial's pace", charter.pace().to_string()),
+            ("the dial:", if is_held { "held" } else { "free" }.to_owned()),
+        ]
     };
     let mut lines = changes("~", size(was), size(next));
     let find = |charter: &Charter, number| charter.cells().iter().find(|cell| cell.number == number).cloned();

@@ -15,7 +15,7 @@ use countersign_types::{Bytes, Charter, PublicKey, Role, RulesVersion};
 use super::amend::Amendment;
 use super::proposal::{Proposal, charter_in, unsigned};
 use super::review::Review;
-use super::{apply, epoch, maintenance, rebuild, retirement, rotation, upgrade};
+use super::{apply, epoch, maintenance, price, rebuild, retirement, rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Overview};
@@ -99,6 +99,10 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
         }
         _ => panel.ledger()?,
     };
+    let copy_bytes = match change {
+        Change::Amend(Amendment::Cells { .. }) => price::copy_bytes(&Overview::ask(&mut panel)?.merged),
+        _ => None,
+    };
     let mut findings = Assessment::default();
     let decisions = match change {
         Change::Vouch => vec![vouch(&Overview::ask(&mut panel)?, base.map().charter())?],
@@ -130,7 +134,7 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     if let Change::Settle(args) = &change {
         proposal.settlement = Some(unsigned(args.draft(&access, &panel, base.map().charter())?));
     }
-    let mut review = Review::of(&mut proposal, &mut base)?;
+    let mut review = Review::measured(&mut proposal, &mut base, copy_bytes)?;
     review.assessment.warnings.extend(findings.warnings);
     review.assessment.slips.extend(findings.slips);
     review.show(json);

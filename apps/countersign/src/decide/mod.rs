@@ -11,6 +11,7 @@ pub mod diff;
 pub mod draft;
 mod epoch;
 pub mod maintenance;
+mod price;
 mod proposal;
 mod rebase;
 mod rebuild;

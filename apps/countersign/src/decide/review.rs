@@ -12,6 +12,7 @@ use countersign_types::block::{Epoch, Head, QUORUM};
 use countersign_types::{Charter, ClusterId, Height, Millis, ProcessId, PublicKey, RangeId, Role};
 use serde::Serialize;
 
+use super::price::Price;
 use super::proposal::{Proposal, charter_in};
 use super::retirement::undrained;
 use super::rotation::cut_off;
@@ -30,6 +31,8 @@ pub struct Review {
     changes: Vec<String>,
     /// Ranges that would then be due a move, by cause.
     moves: BTreeMap<String, usize>,
+    /// Of the moves that would wait for the dial.
+    price: Option<Price>,
     #[serde(flatten)]
     pub assessment: Assessment,
     /// For each decision, the processes that it cuts off until they restart.
@@ -52,6 +55,11 @@ struct Rebuilt {
 impl Review {
     /// Fails if the rules would refuse the proposal even with every signature.
     pub fn of(proposal: &mut Proposal, base: &mut Ledger) -> Result<Self> {
+        Self::measured(proposal, base, None)
+    }
+
+    /// The same, given the mean size of a copy.
+    pub fn measured(proposal: &mut Proposal, base: &mut Ledger, copy_bytes: Option<u64>) -> Result<Self> {
         let (map, head, charter) = (base.map(), base.head(), proposal.charter(base));
         let mut review = Self {
             cluster: map.cluster(),
@@ -106,6 +114,10 @@ impl Review {
             && proposal.decisions.iter().any(|decision| charter_in(decision).is_some())
         {
             review.foresee_moves(&dry_run);
+        }
+        let [cells, next] = [&charter, &**dry_run.charter()].map(|it| &it.seventh.cells);
+        if cells != next {
+            review.price = Price::of(&dry_run, cells.size != next.size, copy_bytes);
         }
         Ok(review)
     }
@@ -271,6 +283,7 @@ impl Review {
         self.changes.iter().for_each(say);
         say("");
         self.moves.iter().for_each(|(cause, count)| say(format_args!("then {count} ranges move ({cause})")));
+        self.price.iter().for_each(Price::show);
         for (step, names) in (1..).zip(&self.steps).filter(|(_, names)| !names.is_empty()) {
             let names = names.join(" ");
             say(format_args!(

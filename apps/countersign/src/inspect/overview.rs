@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::starts::StartId;
 use countersign_types::status::{
-    Failing, LISTEN_MS, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
-    count_failing,
+    DialStatus, Failing, LISTEN_MS, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk,
+    Status, count_failing,
 };
 use countersign_types::vouch::Ticket;
 use countersign_types::wire::control::{Answer, Question};
@@ -188,6 +188,7 @@ impl Overview {
             moves_done: low(|status| status.moves_done)?,
             merges_open: low(|status| status.merges_open)?,
             merges_done: low(|status| status.merges_done)?,
+            dial: dial(&used),
             moves_per_minute: low(|status| status.moves_per_minute)?,
             log_height,
             head,
@@ -213,10 +214,8 @@ impl Overview {
 fn ask_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
     let (mut accounts, mut listening) = (BTreeMap::new(), 0);
     for (id, answer) in panel.ask_all(Question::Status)? {
-        match answer {
-            Answer::Status(status) => drop(accounts.insert(id, *status)),
-            other => listening += usize::from(matches!(other, Answer::Listening)),
-        }
+        listening += usize::from(matches!(answer, Answer::Listening));
+        accounts.extend(answer.into_status().map(|status| (id, status)));
     }
     // The first to finish listening could not outvote a liar. But one that alone says that it listens may be that liar.
     ensure!(listening == 0 || (listening < ENOUGH_APPROVERS && accounts.len() >= 2), NotYetKnown);
@@ -274,6 +273,14 @@ fn by_key<'a, T, K: Ord>(
         once_each.into_iter().for_each(|(key, item)| gathered.entry(key).or_default().push(item));
     }
     gathered
+}
+
+/// It has ended once too few say that it turns.
+fn dial(accounts: &[&Status]) -> Option<DialStatus> {
+    let (needed, said) =
+        (Needed::among(accounts.len()), Vec::from_iter(accounts.iter().flat_map(|it| &it.dial)));
+    let per_mille = needed.worst(&said, |dial| Reverse(dial.per_mille))?.per_mille;
+    Some(DialStatus { per_mille, pause: needed.commonest(said.iter().flat_map(|dial| &dial.pause)).copied() })
 }
 
 fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {

@@ -116,6 +116,7 @@ fn show(overview: &Overview) {
     let to_copy = (overview.bytes_to_copy > 0)
         .then(|| format!(", at most {} to copy", ByteSize(overview.bytes_to_copy)));
     say(format_args!("moves        {moves_open} open, {moves_done} done{}", to_copy.unwrap_or_default()));
+    overview.dial.iter().for_each(|dial| say(format_args!("cells        {dial}")));
     say(format_args!("merges       {merges_open} open, {merges_done} done"));
     say(format_args!("locks        {}", overview.locks()));
     say(format_args!("log          height {log_height}, charter {charter}, heard from {}", heard.join(" ")));

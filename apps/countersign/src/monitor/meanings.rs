@@ -221,6 +221,14 @@ pub const CELLS_FULL: Meaning = Meaning {
     next: "Give those nodes more disk or a lower weight, add nodes, or delete data.",
 };
 
+pub const CELLS_CHANGING: Meaning = Meaning {
+    severity: Warning,
+    code: "cells-changing",
+    effect: "They serve, and repairs go first. Ranges that the dial has not reached are not balanced.",
+    data: (Safe, "A copy is removed only once its replacement votes."),
+    next: "Let it end. `countersign draft cells --hold` stops the dial, and `--resume` lets it go on.",
+};
+
 pub const NODES_HELD: Meaning = Meaning {
     severity: Warning,
     code: "nodes-held",

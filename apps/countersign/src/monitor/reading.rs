@@ -348,6 +348,9 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
             "Nodes that run, but that some routers or nodes cannot reach",
         ),
         super::room::problem(&overview.nodes),
+        overview.dial.map(|dial| {
+            CELLS_CHANGING.found("Ranges are following a change of cells.").with_detail(dial.to_string())
+        }),
         named(nodes(&|node| node.slow), NODES_SLOW, "Slow nodes"),
         ranges(leaderless(overview), NO_LEADER, "Ranges between leaders"),
         named(silent(Role::Coordinator), COORDINATORS_DOWN, "Coordinators down"),

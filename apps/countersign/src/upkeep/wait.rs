@@ -1,5 +1,7 @@
 //! `countersign wait`.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -7,7 +9,7 @@ use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
 use countersign_rules::{Backlog, Map};
 use countersign_types::order::{Cause, Task};
-use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::status::{DialStatus, NodeState, NodeStatus};
 use countersign_types::{Height, ProcessId, Standing};
 use serde::Serialize;
 
@@ -15,6 +17,8 @@ use super::selection::Selection;
 use crate::inspect::{Access, Overview, Panel};
 use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
+
+const VOTERS_NAMED: usize = 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -39,6 +43,7 @@ struct Progress {
     done: bool,
     /// Ranges with a move or a split that is open or due.
     ranges_to_move: u64,
+    dial: Option<DialStatus>,
     copies_to_drain: u64,
     under_replicated: u64,
     without_leader: u64,
@@ -96,6 +101,7 @@ impl Progress {
         let mut progress = Self {
             done: false,
             ranges_to_move: (open.count() + backlog.due().len()) as u64,
+            dial: map.dial(),
             copies_to_drain: copies_to_drain(map),
             under_replicated: overview.under_replicated,
             without_leader: overview.ranges.saturating_sub(overview.led()),
@@ -115,9 +121,15 @@ impl Progress {
         progress
             .blocked
             .extend(unaware.map(|node| format!("{} has yet to see the end of its drain", node.name)));
+        progress.blocked.extend(commonest_voters(map).filter(|_| progress.moves_per_minute == 0));
         progress.done = match doomed {
             Some(_) => progress.not_dead == 0,
-            None => is_current && unaware.is_none() && progress.work().iter().all(|&(count, _)| count == 0),
+            None => {
+                is_current
+                    && unaware.is_none()
+                    && progress.dial.is_none()
+                    && progress.work().iter().all(|&(count, _)| count == 0)
+            }
         };
         Ok(progress)
     }
@@ -144,7 +156,10 @@ impl Progress {
     fn summary(&self) -> String {
         let left = self.work().into_iter().filter(|&(count, _)| count > 0);
         let mut parts: Vec<_> = left.map(|(count, what)| format!("{count} {what}")).collect();
-        if let Some(left_s) = (60 * self.ranges_to_move).checked_div(self.moves_per_minute).filter(|&s| s > 0)
+        if let Some(dial) = self.dial {
+            parts.push(dial.to_string());
+        } else if let Some(left_s) =
+            (60 * self.ranges_to_move).checked_div(self.moves_per_minute).filter(|&s| s > 0)
         {
             parts.push(format!("about {} left at {} moves a minute", seconds(left_s), self.moves_per_minute));
         }
@@ -155,6 +170,21 @@ impl Progress {
             parts.join(", ")
         }
     }
+}
+
+/// A majority that keeps its range against an order shows in no other way.
+fn commonest_voters(map: &Map) -> Option<String> {
+    let mut counts = BTreeMap::<ProcessId, usize>::new();
+    let voters = map.orders().flat_map(|order| map.voters(order.range));
+    voters.for_each(|seat| *counts.entry(seat.node).or_default() += 1);
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|&(_, count)| Reverse(count));
+    let describe = |(node, count): &(ProcessId, usize)| format!("{} in {count}", map.charter().name(*node));
+    let named = Vec::from_iter(counts.iter().take(VOTERS_NAMED).map(describe)).join(", ");
+    let open = map.orders().len();
+    (open > 0).then(|| {
+        format!("{open} orders are open and none has ended lately; their commonest voters are {named}")
+    })
 }
 
 fn copies_to_drain(map: &Map) -> u64 {
@@ -171,4 +201,19 @@ fn an_end_of_the_moves_is_not_passed_off_as_safety() {
     assert_eq!(Progress::default().shortfall(), "");
     let crowded = Progress { short_of_racks: 4, ..Progress::default() };
     assert_eq!(crowded.shortfall(), "; 4 ranges still have two copies in one rack");
+}
+
+#[test]
+fn the_voters_of_orders_that_stay_open_are_named() {
+    let mut bed = countersign_testbed::Testbed::new(12, 12, 120);
+    assert_eq!(commonest_voters(&bed.map), None);
+    bed.amend(|charter| charter.members[5].standing = Standing::Draining);
+    let held = bed.map.ranges_on(ProcessId(5));
+    for &range in &held {
+        let due = bed.map.due(range).unwrap().unwrap();
+        bed.propose(vec![countersign_rules::Command::Move(
+            due.command(range, due.destinations.first().copied()),
+        )]);
+    }
+    assert!(commonest_voters(&bed.map).unwrap().contains(&format!("are n5 in {}, ", held.len())));
 }

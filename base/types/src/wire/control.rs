@@ -11,7 +11,7 @@ use crate::block::{Block, CertifiedBlock, Checkpoint, Head, Vote};
 use crate::order::{DatedStatements, Statements};
 use crate::report::{Alert, Kind};
 use crate::revision::Revision;
-use crate::status::{Location, RangeAtRisk, Status};
+use crate::status::{DialStatus, Location, RangeAtRisk, Status};
 use crate::{Bytes, Height, Millis, ProcessId, RangeId, Signed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,4 +131,17 @@ pub enum Answer {
     Roll(Option<LastRoll>),
     /// The processes that have lately been heard.
     Running(BTreeMap<ProcessId, Running>),
+    /// In place of `Status` while the dial turns, which it does only under version 7 of the rules.
+    StatusAndDial(Box<Status>, DialStatus),
+}
+
+impl Answer {
+    /// Either answer to [`Question::Status`], as one record.
+    pub fn into_status(self) -> Option<Status> {
+        match self {
+            Self::Status(status) => Some(*status),
+            Self::StatusAndDial(status, dial) => Some(Status { dial: Some(dial), ..*status }),
+            _ => None,
+        }
+    }
 }

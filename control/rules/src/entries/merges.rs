@@ -53,14 +53,15 @@ pub fn needs_opinion(map: &Map, id: RangeId, range: &Range, voter: ProcessId, sa
     }
 }
 
+fn is_well(map: &Map, range: &Range) -> bool {
+    range.voters.len() == map.layout.copies
+        && range.skipped().is_empty()
+        && range.nodes().all(|node| map.layout.condition(node) == Condition::Active)
+}
+
 /// Whether nothing but a merge is due for either range. Then no rule can move the lower one.
 fn are_undisturbed(map: &Map, lower: &Range, upper: &Range) -> bool {
-    let is_well = |range: &Range| {
-        range.voters.len() == map.layout.copies
-            && range.skipped().is_empty()
-            && range.nodes().all(|node| map.layout.condition(node) == Condition::Active)
-    };
-    is_well(lower) && is_well(upper) && Placement::new(map.shares(), lower).needs().is_empty()
+    is_well(map, lower) && is_well(map, upper) && Placement::new(map.shares(), lower).needs().is_empty()
 }
 
 /// R6. Ranges whose voters refuse to merge make up ever more of a shrinking cluster, and are given no more keys.
@@ -145,10 +146,17 @@ fn ready_lower(map: &Map, time_ms: Millis, id: RangeId) -> Option<(RangeId, Opti
     let upper = map.ranges.get(id).filter(|upper| upper.is_loose && is_free(upper))?;
     let lower_id = map.ranges.neighbours(id)[0]?;
     let lower = map.ranges.get(lower_id).filter(is_free)?;
-    if lower.draw() != Draw::NotOwed || !are_undisturbed(map, lower, upper) {
+    let needs_draw = !is_welcome(map, time_ms, lower_id, id);
+    // The draw takes a range that waits for the dial off its nodes, so it does not matter which those are.
+    let leaves = needs_draw
+        && !is_ordered(map, time_ms, id)
+        && is_well(map, lower)
+        && is_well(map, upper)
+        && map.waits_for_dial(lower_id);
+    if !matches!(lower.draw(), Draw::NotOwed | Draw::Fresh) || !(leaves || are_undisturbed(map, lower, upper))
+    {
         return None;
     }
-    let needs_draw = !is_welcome(map, time_ms, lower_id, id);
     let hindrance = if is_ordered(map, time_ms, id) {
         None
     } else if needs_draw && !(can_pay(map, time_ms, lower_id) && can_pay(map, time_ms, id)) {
@@ -156,7 +164,7 @@ fn ready_lower(map: &Map, time_ms: Millis, id: RangeId) -> Option<(RangeId, Opti
     } else if needs_draw && has_paid_elsewhere(map, lower_id, id) {
         return None;
     } else {
-        (!is_within_caps(map, lower, upper)).then_some(Hindrance::OverCap)
+        (!leaves && !is_within_caps(map, lower, upper)).then_some(Hindrance::OverCap)
     };
     Some((lower_id, hindrance))
 }

@@ -119,9 +119,12 @@ pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: Rang
 /// To be called when a range has new voters.
 pub fn draw_if_home(edit: &mut Edit<'_>, id: RangeId) {
     let (Map { ranges, layout, .. }, height) = (&*edit.map, edit.map.state.height);
-    if ranges.get(id).is_some_and(|range| range.draw() == Draw::WhenHome && range.is_home(layout)) {
-        edit.change(id, |range| range.activity_mut().draw = Draw::Since(height));
-    }
+    let next = ranges.get(id).and_then(|range| match range.draw() {
+        Draw::WhenHome => range.is_home(layout).then_some(Draw::Since(height)),
+        Draw::Fresh => range.is_home(layout).then_some(Draw::NotOwed),
+        Draw::NotOwed | Draw::Since(_) => None,
+    });
+    next.into_iter().for_each(|next| edit.change(id, |range| range.activity_mut().draw = next));
 }
 
 /// Gives each child that waits for this round its own seed.
@@ -130,7 +133,7 @@ pub fn draw(edit: &mut Edit<'_>, round: Height, shares: &[Share]) -> Result<(), 
     let is_covered = |id: &RangeId| edit.map.ranges.get(*id).and_then(Range::unseeded_since) <= Some(round);
     let children: Vec<RangeId> =
         edit.map.ranges.index().unseeded.iter().copied().filter(is_covered).collect();
-    let next_id = edit.map.next_range_id();
+    let (next_id, is_turning) = (edit.map.next_range_id(), edit.map.state.dial.is_some());
     for child in children {
         edit.change(child, |range| {
             // The first rules record nothing, and an attacker cannot have operators' splits made by the thousand.
@@ -138,8 +141,9 @@ pub fn draw(edit: &mut Edit<'_>, round: Height, shares: &[Share]) -> Result<(), 
                 range.heirs_from = next_id;
             }
             range.seed = seed_from(Hash::of("child-seed", &(beacon, child)));
-            range.activity_mut().draw = Draw::NotOwed;
+            range.activity_mut().draw = if is_turning { Draw::Fresh } else { Draw::NotOwed };
         });
+        draw_if_home(edit, child);
     }
     edit.map.state.draw = None;
     Ok(())

@@ -186,6 +186,16 @@ impl Layout {
         self.has_cells
     }
 
+    /// Whether a seed may pick another cell in that layout, or find other nodes listed in it.
+    pub fn has_other_cells_than(&self, other: &Self) -> bool {
+        let claims = |it: &Self| Vec::from_iter(it.cells.iter().map(|cell| (cell.salt, cell.weight)));
+        let listed = |it: &Self| {
+            Vec::from_iter(it.places.iter().enumerate().filter_map(|(node, place)| Some((node, place.cell?))))
+        };
+        self.cells.len().max(other.cells.len()) > 1
+            && (claims(self) != claims(other) || listed(self) != listed(other))
+    }
+
     pub fn cell_count(&self) -> usize {
         self.cells.len()
     }

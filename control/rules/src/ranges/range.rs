@@ -99,6 +99,8 @@ pub(crate) enum Draw {
     Since(Height),
     /// Once its voters are all in the window that it has now.
     WhenHome,
+    /// It has drawn while the dial was turning, and goes to its window without waiting for that.
+    Fresh,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,6 +48,8 @@ pub struct Backlog {
     /// A node of the site that was down then, if any was.
     lost_site: Option<ProcessId>,
     sweep: std::ops::Range<u32>,
+    /// The lowest seed that the dial had not passed, if it was turning.
+    dial: Option<u64>,
 }
 
 impl Backlog {
@@ -65,7 +67,15 @@ impl Backlog {
     pub fn refresh(&mut self, map: &Map) -> bool {
         let cut_off = map.silent_nodes().filter(|&life| map.check_death(life) == Err(Refusal::SiteDown));
         let lost_site = cut_off.map(|life| life.node).next();
-        if self.layout.as_ref() != Some(&map.layout) || self.lost_site != lost_site {
+        let dial = map.state.dial.map(|dial| dial.to);
+        let (from, to) =
+            (std::mem::replace(&mut self.dial, dial).unwrap_or(u64::MAX), dial.unwrap_or(u64::MAX));
+        if from < to {
+            self.unchecked
+                .extend(map.seeded().filter(|(_, it)| (from..=to).contains(&it.seed)).map(|(id, _)| id));
+        }
+        // Cells can change and change back between two looks, and leave only the dial to show it.
+        if self.layout.as_ref() != Some(&map.layout) || self.lost_site != lost_site || to < from {
             (self.layout, self.lost_site) = (Some(map.layout.clone()), lost_site);
             self.unchecked.extend(map.degraded().chain(self.due.keys().copied()));
             self.sweep = 0..map.next_range_id().0;

@@ -9,7 +9,7 @@ use countersign_types::{Charter, Genesis, codec};
 
 use super::*;
 
-fn in_cells(nodes: usize, racks: usize, sites: usize, ranges: usize) -> Genesis {
+pub fn in_cells(nodes: usize, racks: usize, sites: usize, ranges: usize) -> Genesis {
     let mut genesis = genesis(nodes, racks, ranges);
     give_sites(&mut genesis.charter, sites);
     genesis.charter.deal_cells(genesis.charter.usual_cell_size());
@@ -49,7 +49,7 @@ fn kill_in_turn(log: &mut Testbed, nodes: &[ProcessId]) {
 }
 
 #[track_caller]
-fn assert_at_home(log: &Testbed) {
+pub fn assert_at_home(log: &Testbed) {
     for (range, home) in log.map.ranges().zip(homes(log)) {
         let voters = voters(log, range);
         assert_eq!(voters.len(), usize::from(log.map.charter().limits.copies));
@@ -114,7 +114,10 @@ fn a_coordinator_cannot_move_a_copy_to_another_cell() {
 #[test]
 fn a_coordinator_cannot_bring_two_nodes_of_different_cells_together_twice() {
     let mut log = cluster();
-    log.amend(|charter| charter.seventh.cells.list[1].weight *= 20);
+    log.amend(|charter| {
+        charter.seventh.cells.list[1].weight *= 20;
+        charter.seventh.cells.pace = u16::MAX;
+    });
     let (old, new) = (nodes_of(&log, 0)[0], nodes_of(&log, 1)[1]);
     let is_useful =
         |&range: &RangeId| voters(&log, range).contains(&old) && log.map.window(range).contains(&new);
@@ -196,7 +199,12 @@ fn a_move_out_of_a_stricken_cell_relies_on_its_dead() {
     let (before, nodes) = (homes(&log), nodes_of(&log, 0));
     kill_in_turn(&mut log, &nodes[..4]);
     log.kill(&nodes[4..5]);
-    let leaving = log.map.ranges().zip(homes(&log)).zip(before).find(|((_, now), was)| now != was);
+    let leaving = log
+        .map
+        .ranges()
+        .zip(homes(&log))
+        .zip(before)
+        .find(|((range, now), was)| now != was && log.map.due(*range).is_some());
     let request = due_move(&log, leaving.unwrap().0.0);
     let relies_on = BTreeSet::from_iter(order(&mut log, request).task.relies_on().iter().copied());
     assert_eq!(relies_on, BTreeSet::from_iter(nodes[..5].iter().copied()));
@@ -268,17 +276,6 @@ fn five_copies_fit_and_cells_dissolve_when_most_nodes_leave() {
 }
 
 #[test]
-fn a_running_cluster_neither_gains_its_first_cells_nor_loses_them() {
-    let refusal = Refusal::BadCharter(CharterError::CellsAtOnce);
-    let mut plain = Testbed::new(30, 10, 10);
-    let amendment = plain.amendment(|charter| charter.deal_cells(15));
-    assert_eq!(rejection(&mut plain, Entry::Amendment(amendment)), refusal);
-    let mut log = cluster();
-    let amendment = log.amendment(|charter| charter.deal_cells(90));
-    assert_eq!(rejection(&mut log, Entry::Amendment(amendment)), refusal);
-}
-
-#[test]
 fn a_charter_with_unusable_cells_is_refused() {
     let error = |sites, edit: &dyn Fn(&mut Charter)| {
         let mut charter = in_cells(60, 12, sites, 1).charter;
@@ -304,9 +301,5 @@ fn a_charter_with_unusable_cells_is_refused() {
     assert_eq!(error(0, &|it| it.seventh.cells.list[1].number = 1), CharterError::BadCell(1));
     assert_eq!(error(0, &|it| it.seventh.cells.list[1].weight = 0), CharterError::BadCell(2));
     assert_eq!(error(0, &|it| it.seventh.cells.size = 5), CharterError::CellSize { size: 5, least: 6 });
-    assert_eq!(
-        error(0, &|it| it.seventh.cells.held_back = 1),
-        CharterError::BeyondRules(RulesVersion::NEWEST)
-    );
     assert_eq!(error(0, &|it| it.rules = RulesVersion::V6), CharterError::BeyondRules(RulesVersion::V6));
 }

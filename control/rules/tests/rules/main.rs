@@ -8,6 +8,7 @@ mod changes;
 mod charters;
 mod dates;
 mod deaths;
+mod dial;
 mod drift;
 mod map;
 mod merges;
@@ -87,8 +88,16 @@ fn order(log: &mut Testbed, request: Move) -> Order {
     applied.orders.remove(0)
 }
 
-/// Makes every due move, until none is left.
+/// Makes every due move, until none is left and the dial has ended.
 fn settle(log: &mut Testbed) {
+    make_due_moves(log);
+    while log.map.dial().is_some_and(|dial| dial.pause.is_none()) {
+        log.wait(log.map.charter().limits.dead_after_ms);
+        make_due_moves(log);
+    }
+}
+
+fn make_due_moves(log: &mut Testbed) {
     let is_due = |log: &Testbed, range: &RangeId| matches!(log.map.due(*range), Some(Ok(_)));
     loop {
         let due: Vec<RangeId> = log.map.ranges().filter(|range| is_due(log, range)).collect();

@@ -7,7 +7,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, SystemTime};
 
 use countersign_faults::Rig;
-use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually, program, spread_key};
+use countersign_testkit::{Cluster, Reply, Reservation, Spec, Status, eventually, program, spread_key};
 use serde_json::Value;
 
 use crate::{arguments as names, start};
@@ -150,6 +150,11 @@ fn contents(cluster: &Cluster) -> BTreeMap<Vec<u8>, Reply> {
     }
 }
 
+/// The last release's, and this one.
+fn programs() -> [PathBuf; 2] {
+    [std::env::var_os("COUNTERSIGN_RELEASED").expect("the script sets it").into(), program("countersign")]
+}
+
 fn spare(program: &Path) -> Cluster {
     let spec = Spec { nodes: 3, racks: 3, ranges: 4, program: Some(program.into()), ..Spec::default() };
     Cluster::start_with(spec, Reservation::without_turn, |_| {})
@@ -158,8 +163,7 @@ fn spare(program: &Path) -> Cluster {
 #[test]
 #[ignore = "needs the last release's program: run scripts/rolling-upgrade"]
 fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() {
-    let old = &PathBuf::from(std::env::var_os("COUNTERSIGN_RELEASED").expect("the script sets it"));
-    let new = &program("countersign");
+    let [old, new] = &programs();
     let mut rig = start(Spec {
         dead_after: Duration::from_secs(10),
         arguments: names("--feeders=1"),
@@ -310,5 +314,60 @@ fn a_cluster_rolls_from_the_last_release_and_can_go_back_until_operators_sign() 
         assert!(rows.len() > 1000 && rows == contents(&standby) && rows == contents(&restored));
         standby.assert_clean();
     });
+    println!("{:?}, {} rounds of the ledger", findings.load, findings.ledger_rounds);
+}
+
+#[test]
+#[ignore = "needs the last release's program: run scripts/rolling-upgrade"]
+fn a_cluster_of_the_last_release_moves_into_cells_while_it_serves() {
+    const RANGES: usize = 120;
+    let [old, new] = &programs();
+    let dead_after = Duration::from_secs(10);
+    let mut rig =
+        start(Spec { nodes: 12, ranges: RANGES, dead_after, program: Some(old.clone()), ..Spec::default() });
+    rig.pay_across_tags();
+    let everyone = rig.cluster.names(|_| true).join(" ");
+    roll_unnoticed(&mut rig, new, &everyone);
+    rig.cluster.use_program(new);
+    assert!(rig.cluster.try_enact("cells --size 6").unwrap_err().contains("first sign `draft upgrade`"));
+    eventually("operators sign", || rig.cluster.try_enact("upgrade"));
+
+    let price = run(&rig.cluster, new, "draft cells --size 6 --pace 6 --dir cluster");
+    rig.note(format_args!("{price}"));
+    assert!(["copies, about", "that takes", "an attacker chooses"].iter().all(|it| price.contains(it)));
+    let passed = |status: &Status| status.dial.as_ref().map_or(1_000, |dial| dial.per_mille);
+    let before = rig.load.counts().failed();
+    rig.cluster.enact("cells --size 6 --pace 6");
+    let first = passed(&rig.cluster.wait_for_status("the dial turns", |it| (1..1_000).contains(&passed(it))));
+    rig.cluster.wait_for_status("it takes another step", |it| passed(it) > first);
+    assert_eq!(rig.load.counts().failed(), before, "requests failed while nothing did");
+
+    // That step's moves are open.
+    rig.cluster.kill(&["c1"]);
+    rig.cluster.enact("cells --hold");
+    let is_held = |it: &Status| it.dial.as_ref().is_some_and(|dial| dial.pause.as_deref() == Some("held"));
+    let held = passed(&rig.cluster.wait_for_status("it is held", is_held));
+    let health = command(&rig.cluster, new, "health --dir cluster").output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&health).contains("operators hold it"));
+    rig.restart(&names("c1"));
+    crash(&mut rig, "n2 a3");
+    assert_eq!(passed(&rig.cluster.wait_for_status("it is still held", is_held)), held);
+
+    rig.cluster.enact("cells --resume");
+    rig.cluster.wait_for_status("it goes on", |it| (held + 1..1_000).contains(&passed(it)));
+    crash(&mut rig, "n3 a1");
+    rig.cluster.kill(&["n6"]);
+    assert!(rig.cluster.wait_for_status("n6 is missed", |it| it.node("n6").state != "live").dial.is_some());
+    run(&rig.cluster, new, "wait --dir cluster --within 5m");
+
+    let status =
+        rig.cluster.wait_for_status("it has ended", |it| it.dial.is_none() && it.node("n6").copies == 0);
+    for range in 0..RANGES {
+        let voters = rig.cluster.locate(&spread_key(range, RANGES, "")).voters;
+        let cells = BTreeSet::from_iter(voters.iter().map(|name| status.node(name).cell.unwrap()));
+        assert_eq!(cells.len(), 1, "range {range} is on {voters:?}");
+    }
+    rig.restart(&names("n6"));
+    let findings = rig.finish();
     println!("{:?}, {} rounds of the ledger", findings.load, findings.ledger_rounds);
 }

@@ -82,6 +82,16 @@ impl World<'_> {
             let deaths = dead.filter(|&node| !log.map.is_dead(node)).count();
             self.tally.add("deaths", deaths as u64);
             self.tally.add("blocks", head.height - log.map.height());
+            if let Some(was) = log.map.dial() {
+                let passed = map.dial().map_or(1_000, |dial| dial.per_mille);
+                let is_held = [&log.map, map].iter().all(|it| it.charter().seventh.cells.is_held);
+                ensure!(!is_held || passed <= was.per_mille, "R8: the dial turns although it is held");
+                self.tally.add("steps of the dial", u64::from(passed > was.per_mille));
+                self.tally.add("deaths while the dial turns", deaths as u64);
+                self.tally
+                    .add("splits while the dial turns", u64::from(map.range_count() > log.map.range_count()));
+                self.tally.add("merges while the dial turns", map.merges_done() - log.map.merges_done());
+            }
             log.map = map.clone();
             let orders: Vec<_> = map.orders().cloned().collect();
             self.trace(format_args!("* block {}: {deaths} deaths, orders {orders:?}", head.height));

@@ -77,11 +77,16 @@ impl World<'_> {
         let mut merges = map.ranges().filter_map(|upper| Some([map.joining(upper)?, upper]));
         let merge = merges.find(|halves| !halves.iter().copied().any(range_waits));
         ensure!(merge.is_none(), "a merge is under way: {merge:?}");
+        ensure!(map.dial().is_none() || !waiting.is_empty(), "the dial still turns: {:?}", map.dial());
         ensure!(map.draw_due().is_none(), "a new range still waits for its seed");
         for shape in map.ranges().filter_map(|range| map.shape(range)).filter(|it| !waits(&it.span)) {
             ensure!(map.due(shape.range).is_none(), "{shape:?} is owed {:?}", map.due(shape.range));
             let copies = usize::from(map.charter().limits.copies);
             ensure!(shape.voters.len() == copies, "{shape:?} should have {copies} copies");
+            let home = map.home(shape.range).filter(|_| map.dial().is_none());
+            let is_home =
+                home.is_none_or(|cell| shape.voters.iter().all(|seat| cell.nodes.contains(&seat.node)));
+            ensure!(is_home, "{shape:?} is not in its cell, {home:?}");
             self.check_equal_copies(&shape)?;
         }
         for (id, node) in self.processes.iter().filter_map(|process| Some((process.id, process.node()?))) {

@@ -6,6 +6,7 @@
 
 mod alterations;
 mod beside_a_liar;
+mod dial;
 mod forgetting;
 mod isolation;
 mod mix_ups;

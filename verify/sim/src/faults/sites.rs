@@ -2,6 +2,7 @@
 //!
 //! Every range must serve within 2 s, no node of the site may be declared dead, and no copy may leave it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_types::order::{Cause, Order, Task};
@@ -71,16 +72,46 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Waits until every range is spread and at rest. Ranges that keep splitting may never all rest at once, so each is timed
+    /// by itself. Once they have grown for all that time, it is enough that all are spread and none is late.
+    fn await_spread(&mut self) -> Verdict {
+        let (began, mut grew_at) = (self.time, self.time);
+        let mut restless_since = BTreeMap::from_iter(self.log.map.ranges().map(|range| (range, Some(began))));
+        loop {
+            let (map, now, is_idle) = (&self.log.map, self.time, self.operator.is_idle());
+            if map.ranges().any(|range| !restless_since.contains_key(&range)) {
+                grew_at = now;
+            }
+            let since = |range| {
+                let rests = is_idle && !map.depends_on_a_site(range) && map.due(range).is_none();
+                let rests = rests && map.order(range).is_none() && !map.waits_for_dial(range);
+                (range, (!rests).then(|| restless_since.get(&range).copied().flatten().unwrap_or(now)))
+            };
+            restless_since = map.ranges().map(since).collect();
+            let Some((since, range)) =
+                restless_since.iter().filter_map(|(id, since)| since.zip(Some(id))).min()
+            else {
+                return Ok(());
+            };
+            ensure!(
+                now < since + SPREAD_WITHIN,
+                "range {range} does not spread over the sites, or come to rest"
+            );
+            ensure!(now < grew_at + SPREAD_WITHIN, "ranges keep moving, although none splits");
+            let is_spread = is_idle && map.ranges().all(|range| !map.depends_on_a_site(range));
+            if is_spread && now >= began + 2 * SPREAD_WITHIN {
+                self.note("sites lost while ranges grow", format_args!(""));
+                return Ok(());
+            }
+            let (height, left) = (map.height(), since.min(grew_at) + SPREAD_WITHIN - now);
+            self.run_until(left, |world| {
+                (world.log.map.height(), world.operator.is_idle()) != (height, is_idle)
+            })?;
+        }
+    }
+
     fn lose_a_site(&mut self) -> Verdict {
-        let is_spread = |world: &World| {
-            let map = &world.log.map;
-            let is_well = |range| !map.depends_on_a_site(range) && map.due(range).is_none();
-            world.operator.is_idle() && map.orders().len() == 0 && map.ranges().all(is_well)
-        };
-        ensure!(
-            self.run_until(SPREAD_WITHIN, |world| is_spread(world))?,
-            "ranges do not spread over the sites"
-        );
+        self.await_spread()?;
         self.await_whole(false)?;
         let name = pick(&mut self.random, &SITES);
         let site: Vec<ProcessId> = self.log.map.charter().sites[name].iter().copied().collect();
@@ -100,11 +131,13 @@ impl World<'_> {
         let stay = self.random.random_range(0..4 * self.scenario.dead_after());
         let unaware = stay.min(suspected_by.saturating_sub(self.time));
         self.run_for(unaware)?;
-        let is_balance = |order: &&Order| matches!(order.task, Task::Move { cause: Cause::Balance, .. });
+        // A range that has split goes on to its own window, as a balance move does.
+        let is_optional =
+            |order: &&Order| matches!(order.task, Task::Move { cause: Cause::Balance | Cause::Stray, .. });
         let leaves_one = |order: &&Order| {
             self.log.map.voters(order.range).iter().filter(|seat| site.contains(&seat.node)).count() > 1
         };
-        let unwitting = Vec::from_iter(self.log.map.orders().filter(is_balance).filter(leaves_one).cloned());
+        let unwitting = Vec::from_iter(self.log.map.orders().filter(is_optional).filter(leaves_one).cloned());
         self.run_for(stay - unaware)?;
         let map = &self.log.map;
         let dead = site.iter().find(|&&node| map.is_dead(node) && map.copies_on(node) > 0);

@@ -21,15 +21,18 @@ use crate::ProcessId;
 const USUAL_SIZE: u16 = 15;
 /// A lost node's copies stay in its site, and a third of the usual size would leave only four nodes to take them.
 const USUAL_SIZE_WITH_SITES: u16 = 30;
+/// At the usual limits a node then copies for a third of the time, and 450 nodes move into cells in some hours.
+const USUAL_PACE: u16 = 16;
 
 /// The default is a cluster without cells, which places ranges as if all its nodes were one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cells {
-    /// How many nodes a new cell gets.
+    /// How many nodes a new cell gets. 0 for no cells.
     pub size: u16,
-    /// The 64ths of all seeds that are placed as if there were no cells, while a cluster moves into them. These rules
-    /// cannot move a cluster, and take only 0.
-    pub held_back: u8,
+    /// After a change of cells, the most copies that a step of the *dial* brings a node or takes from it. 0 for the usual number.
+    pub pace: u16,
+    /// The dial takes no step, so ranges that it has not reached stay where they are.
+    pub is_held: bool,
     /// In the order of their numbers.
     pub list: Vec<Cell>,
 }
@@ -60,25 +63,33 @@ impl Charter {
         if self.sites.values().filter(has_nodes).count() > 1 { USUAL_SIZE_WITH_SITES } else { USUAL_SIZE }
     }
 
+    /// [`Cells::pace`], or the usual one.
+    pub fn pace(&self) -> u32 {
+        Some(self.seventh.cells.pace).filter(|&pace| pace > 0).unwrap_or(USUAL_PACE).into()
+    }
+
     /// Divides a new cluster's nodes into cells of about this size, if they are enough for two.
     pub fn deal_cells(&mut self, size: u16) {
         let stock = Stock::of(self);
-        self.seventh.cells = match stock.cells_of_size(size) {
-            ..2 => Cells::default(),
-            count => Cells { size, held_back: 0, list: Dealer::anew(&stock, count) },
+        (self.seventh.cells.size, self.seventh.cells.list) = match stock.cells_of_size(size) {
+            ..2 => Default::default(),
+            count => (size, Dealer::anew(&stock, count)),
         };
     }
 
     /// Gives this charter the cells of the one that it follows, changed as little as its own nodes and size allow.
     pub fn follow_cells(&mut self, was: &Self) {
         let (size, before) = (self.seventh.cells.size, &was.seventh.cells);
-        if before.list.is_empty() {
-            return;
+        if size == 0 {
+            return self.seventh.cells.list.clear();
         }
         let stock = Stock::of(self);
-        self.seventh.cells.list = match size == before.size && stock == Stock::of(was) {
-            true => before.list.clone(),
-            false => Dealer::follow(&stock, was, size),
+        self.seventh.cells.list = if before.list.is_empty() {
+            Dealer::anew(&stock, stock.cells_of_size(size))
+        } else if size == before.size && stock == Stock::of(was) {
+            before.list.clone()
+        } else {
+            Dealer::follow(&stock, was, size)
         };
     }
 
