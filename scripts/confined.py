@@ -16,6 +16,7 @@ import time
 from argparse import Namespace
 from collections import Counter
 from collections.abc import Iterable
+from datetime import datetime
 from pathlib import Path
 from typing import Self
 
@@ -35,7 +36,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--program", type=Path, default=COUNTERSIGN, help="the servers and the generator")
     parser.add_argument("--server-cores", type=core_list, default="0-4", help="for the whole cluster")
     parser.add_argument("--client-cores", type=core_list, default="5", help="for the generator")
-    parser.add_argument("--base-port", type=int, default=21000, help="the first of 100 ports")
+    parser.add_argument("--base-port", type=int, default=21000, help="ports lie around this one")
     parser.add_argument("--dir", default=tempfile.gettempdir(), help="for data; must be on a real disk")
 
 
@@ -45,6 +46,17 @@ def say(*words: object) -> None:
 
 def intervals(run: Report) -> list[Report]:
     return [each for _, each in sorted(run["histograms"].items(), key=lambda it: int(it[0]))]
+
+
+def between(run: Report, first: float, last: float) -> list[Report]:
+    """The intervals of a run whose middles lie between two Unix times."""
+    return [each for ms, each in run["histograms"].items() if first <= int(ms) / 1000 + 0.5 <= last]
+
+
+def logged_at(log: Path, message: str) -> list[float]:
+    """The Unix times at which a process logged the message."""
+    lines = [line for line in log.read_text().splitlines() if message in line]
+    return [datetime.fromisoformat(json.loads(line)["timestamp"]).timestamp() for line in lines]
 
 
 def percentile_ms(histograms: Iterable[Report], kind: str, part: float) -> float:
@@ -119,7 +131,7 @@ class Cluster:
     def start(self, *flags: str, limit_mib: int | None) -> None:
         """Each node may take `limit_mib`, with its page cache. With no flags of a shape, it resumes."""
         port = self.options.base_port
-        command = [self.options.program, "dev", f"--dir={self.dir}", f"--port={port + 50}", *flags]
+        command = [self.options.program, "dev", f"--dir={self.dir}", f"--port={port - 50}", *flags]
         command += [] if self.dir.exists() else [f"--base-port={port}"]
         pinned = on_cores(self.options.server_cores, command)
         self.dev = subprocess.Popen(pinned, stdout=subprocess.PIPE, start_new_session=True)
