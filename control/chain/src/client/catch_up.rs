@@ -70,7 +70,12 @@ impl CatchUp {
 
     /// Notes that `peer` claims a chain of this height.
     pub fn note_lead(&mut self, now_ms: Millis, peer: Peer, height: Height, store: &Store, out: &mut Outbox) {
+        let is_far = height > store.head().height + APPROVER_SKIP_BLOCKS;
         let grace_ms = match store.role {
+            // Only another approver can spare it the replay, and it hears of one within a poll.
+            Role::Approver if is_far && self.may_skip(store) && !store.approvers.contains(&peer.id) => {
+                POLL_MS
+            }
             _ if !self.has_arrived => 0,
             Role::Approver => APPROVER_GRACE_MS,
             _ => PUSH_GRACE_MS,
