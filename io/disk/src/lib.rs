@@ -16,6 +16,7 @@
 //! The log and the store are called from an event loop, so all their syncs happen on threads of their own.
 
 mod aside;
+mod courtesy;
 mod data_dir;
 mod disk;
 mod encryption;

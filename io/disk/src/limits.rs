@@ -144,6 +144,11 @@ pub const REST_EVERY_BYTES: u64 = 512 << 10;
 pub const REST_PER_WORK: u32 = 3;
 /// One slow sync must not be paid for several times over.
 pub const REST_MAX: Duration = Duration::from_millis(20);
+/// How long the work on an image may keep another thread waiting for its core, and how often it looks at the clock.
+pub const COURTESY_BYTES: usize = 8 << 10;
+pub const OFFER_CORE_EVERY: Duration = Duration::from_micros(100);
+/// Once it has given its core away it keeps it for this part of that time, so that it ends however busy the machine is.
+pub const MOST_YIELDED_PER_WORK: u32 = 8;
 /// A table reaches the disk this much at a time, since one large sync would hold up the log's.
 pub const DISK_BYTES: usize = 512 << 10;
 /// A deleted table gives back this much at a time. After each step comes a pause as long as the step, up to a bound.

@@ -71,7 +71,7 @@ pub struct Blueprint {
     /// A range splits when it is busier than this
     #[arg(long, value_name = "RATE", default_value_t = Limits::default().range_ops_per_s)]
     pub range_ops_per_s: u64,
-    /// The rate at which one node takes in copies [default: 200MiB]
+    /// The rate at which one node takes in copies [default: 250MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub repair_bytes_per_s: Option<u64>,
     /// The budget of balance moves; 0 pauses balancing

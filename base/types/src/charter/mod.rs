@@ -105,7 +105,7 @@ impl Default for Limits {
             delete_after_ms: 600_000,
             range_bytes: 256 << 20,
             range_ops_per_s: 20_000,
-            repair_bytes_per_s: 200 << 20,
+            repair_bytes_per_s: 250 << 20,
             balance_moves_per_minute: 120,
             once_ms: 72 * 3_600_000,
         }

@@ -18,6 +18,7 @@ use super::merge::{Source, merged};
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::table::{Probe, Table, Tables};
+use crate::courtesy::Courtesy;
 use crate::reserve::is_full;
 use crate::threads::lock;
 
@@ -29,6 +30,7 @@ pub struct StagedTables {
     tables: Tables,
     abandoned: Abandoned,
     is_sealed: bool,
+    courtesy: Courtesy,
 }
 
 impl StagedTables {
@@ -39,7 +41,13 @@ impl StagedTables {
             (writer.is_copied, writer.sweep) = (true, sweep);
             writer
         });
-        Self { writers, tables: shared.tables.clone(), abandoned: shared.abandoned.clone(), is_sealed: false }
+        Self {
+            writers,
+            tables: shared.tables.clone(),
+            abandoned: shared.abandoned.clone(),
+            is_sealed: false,
+            courtesy: Courtesy::default(),
+        }
     }
 
     fn has_room(&self, written: io::Result<()>) -> Result<bool, DiskError> {
@@ -54,6 +62,7 @@ impl Staged for StagedTables {
     #[inline]
     fn add(&mut self, space: Space, key: &[u8], value: &[u8]) -> Result<bool, DiskError> {
         assert!(key.len() <= KEY_MAX_BYTES && !self.is_sealed, "this row cannot be staged");
+        self.courtesy.note_work(key.len() + value.len());
         let added = self.writers[space as usize].add((key, Some(value)));
         self.has_room(added)
     }

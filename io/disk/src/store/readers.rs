@@ -22,6 +22,7 @@ use super::recent::Recent;
 use super::shared::Shared;
 use super::table::Tables;
 use super::tails::Gathered;
+use crate::courtesy::Courtesy;
 use crate::limits::*;
 use crate::queue::WorkQueue;
 use crate::threads::lock;
@@ -354,7 +355,7 @@ impl Rows for Reader<'_> {
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         (self.hand_on)();
-        let mut bytes = 0;
+        let (mut bytes, mut courtesy) = (0, (self.queue == Queue::Image).then(Courtesy::default));
         let mut listing =
             Gathered::of(space, span, reverse).filter(|_| self.queue == Queue::Lookup && self.tail.is_none());
         // A short listing needs a block of several runs. This starts the disk on all, so that it sleeps only once.
@@ -366,6 +367,7 @@ impl Rows for Reader<'_> {
             self.tombstones += usize::from(value.is_none());
             bytes += key.len() + value.map_or(0, <[u8]>::len);
             if bytes >= PROGRESS_EVERY_BYTES {
+                courtesy.iter_mut().for_each(|it| it.note_work(bytes));
                 bytes = 0;
                 self.pulse.beat();
             }
