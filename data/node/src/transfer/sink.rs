@@ -1,13 +1,13 @@
 //! Takes the rows of an image's pieces to the store, one task at a time.
 //!
-//! A large image whose keys are vacant here is [staged](super::stager), and enters the store whole. Any other is
+//! A large image whose keys have no rows here is [staged](super::stager), and enters the store whole. Any other is
 //! [installed](super::install) stretch by stretch: old data is never wiped first, and a small range gets no table of its own.
 
 use std::mem;
 
 use countersign_raft::Environment;
 use countersign_types::Span;
-use countersign_types::disk::{DiskError, Queue, Rows, Store};
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
 use countersign_types::wire::replica::Cursor;
 
 use super::install::{Difference, Install};
@@ -46,7 +46,8 @@ enum Outcome {
         is_vacant: bool,
     },
     Staged(Box<Stager>),
-    Sealed(Box<Stager>),
+    /// With the spans that hold tombstones.
+    Sealed(Box<Stager>, Vec<(Space, Span)>),
     Compared(Vec<Difference>, Box<Install>),
     /// A piece was malformed, or the staged tables have no room or no place.
     Failed,
@@ -128,7 +129,9 @@ impl Sink {
 
     fn look(&mut self, env: &Env) -> Task<Sunk> {
         let bounds = self.bounds.clone();
-        self.spawn(env, move |rows| Ok(Outcome::Looked { is_vacant: stager::is_vacant(rows, &bounds)? }))
+        self.spawn(env, move |rows| {
+            Ok(Outcome::Looked { is_vacant: stager::litter(rows, &bounds)?.is_some() })
+        })
     }
 
     fn stage(&mut self, mut stager: Box<Stager>, seals: bool, env: &Env) -> Option<Task<Sunk>> {
@@ -145,12 +148,12 @@ impl Sink {
                     return Ok(Outcome::Failed);
                 }
             }
-            Ok(match seals {
-                false => Outcome::Staged(stager),
-                true if may_link && stager::is_vacant(rows, &bounds)? && stager.staged.seal()? => {
-                    Outcome::Sealed(stager)
-                }
-                true => Outcome::Failed,
+            if !seals {
+                return Ok(Outcome::Staged(stager));
+            }
+            Ok(match stager::litter(rows, &bounds)? {
+                Some(littered) if may_link && stager.staged.seal()? => Outcome::Sealed(stager, littered),
+                _ => Outcome::Failed,
             })
         }))
     }
@@ -199,7 +202,10 @@ impl Sink {
             }
             Outcome::Looked { is_vacant: false } => State::Installing(None),
             Outcome::Staged(stager) => State::Staging(stager),
-            Outcome::Sealed(stager) => State::Sealed(stager),
+            Outcome::Sealed(stager, littered) => {
+                littered.iter().for_each(|(space, span)| store.delete_span(*space, span));
+                State::Sealed(stager)
+            }
             Outcome::Compared(differences, rest) => {
                 differences.into_iter().for_each(|it| it.write(spared, store, &env.budgets, out));
                 if rest.is_done() && rest.until.is_none() {

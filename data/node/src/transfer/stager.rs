@@ -25,16 +25,22 @@ pub fn spans(bounds: &Span) -> Vec<(Space, Span)> {
     walk::spans(bounds, &Cursor::START, Some(&FIRST_UNSTAGED)).collect()
 }
 
-/// Whether tables can be linked there. Rows that they replaced would not be kept for the grace time.
-pub fn is_vacant(rows: &mut dyn Rows, bounds: &Span) -> Result<bool, DiskError> {
-    let mut is_vacant = true;
+/// The spans whose tombstones must be deleted before tables are linked there. `None` if any has a row, which would not be kept
+/// for the grace time.
+pub fn litter(rows: &mut dyn Rows, bounds: &Span) -> Result<Option<Vec<(Space, Span)>>, DiskError> {
+    let mut littered = Vec::new();
     for (space, span) in spans(bounds) {
-        rows.scan(space, &span, false, &mut |_, _| {
-            is_vacant = false;
-            false
+        let (mut has_tombstone, mut has_row) = (false, false);
+        rows.scan(space, &span, false, &mut |_, value| {
+            (has_tombstone, has_row) = (true, value.is_some());
+            !has_row
         })?;
+        if has_row {
+            return Ok(None);
+        }
+        littered.extend(has_tombstone.then_some((space, span)));
     }
-    Ok(is_vacant)
+    Ok(Some(littered))
 }
 
 impl Stager {
