@@ -424,7 +424,7 @@ impl Approver {
             Errand::Message(from, message) => self.receive(now, from, message, out),
             Errand::Link(peer, event) => self.chain.handle_link_event(now, peer, event),
             Errand::LinkDown(peer) => {
-                self.watch.note_link_down(peer);
+                self.watch.note_link_down(now, peer);
                 self.chain.handle_link_down(now, peer, out);
             }
             Errand::Refused(from, denial) => self.chain.refuse(now, from, denial),

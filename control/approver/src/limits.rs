@@ -15,8 +15,9 @@ pub const PAUSE_MS: Millis = 500;
 /// Budgets and expiries run on block time, so a quiet log still gets an empty block this often.
 pub const QUIET_BLOCK_MS: Millis = 5_000;
 /// Every member checks every block's certificate, so a larger cluster gathers entries for longer: 200 ms at
-/// 500 members. A batch, or a full block, does not wait.
+/// 500 members. A batch, testimony, or this many bytes do not wait.
 pub const GATHER_US_PER_MEMBER: u64 = 400;
+pub const PRESSING_BYTES: usize = 16 << 10;
 /// Timeouts in the first round. Each further round adds as much again, so a slow network is outlasted.
 pub const PROPOSAL_TIMEOUT_MS: Millis = 400;
 pub const VOTE_TIMEOUT_MS: Millis = 100;
@@ -40,9 +41,8 @@ pub const JITTER_MS: Millis = 10;
 
 // The pool.
 
-/// A block is closed once it is this large: about 1,500 commands or 600 statements, which keeps a replay near
-/// 10 ms.
-pub const TARGET_BLOCK_BYTES: usize = 16 << 10;
+/// A block is closed once it is this large: about 3,500 receipts, which keeps a replay near 10 ms.
+pub const TARGET_BLOCK_BYTES: usize = 64 << 10;
 pub const MAX_QUEUE_ENTRIES: usize = 32;
 /// A sender's queue of statements or reports takes one more while it holds less than this.
 pub const MAX_QUEUE_BYTES: usize = 128 << 10;

@@ -10,7 +10,7 @@ use countersign_rules::{Entry, Map, Refusal};
 use countersign_types::{Bytes, Millis, ProcessId, codec};
 
 use crate::budget::Budget;
-use crate::limits::{MAX_QUEUE_BYTES, MAX_QUEUE_ENTRIES, POOLED_MS, TARGET_BLOCK_BYTES};
+use crate::limits::{MAX_QUEUE_BYTES, MAX_QUEUE_ENTRIES, POOLED_MS, PRESSING_BYTES, TARGET_BLOCK_BYTES};
 
 /// One sender has a queue for each.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,9 +115,9 @@ impl Pool {
     /// Whether gathering more entries would only delay these.
     pub fn is_pressing(&self) -> bool {
         let bytes: usize = self.queues.values().flatten().map(|waiting| waiting.encoded.len()).sum();
-        bytes >= TARGET_BLOCK_BYTES
+        bytes >= PRESSING_BYTES
             || self.queues.len() >= MAX_BLOCK_ENTRIES
-            || self.queues.keys().any(|(class, _)| *class == Class::Batch)
+            || self.queues.keys().any(|(class, _)| *class <= Class::Batch)
     }
 
     /// Whether the next block could hold some entry. Entries that the map has overtaken, or that are over

@@ -7,7 +7,9 @@ use countersign_chain::{Lineage, Saved};
 use countersign_rules::Map;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::starts::StartId;
-use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_COPIES_LISTED, MAX_CUT_OFF, NodeStats};
+use countersign_types::wire::health::{
+    DiskMark, HEARTBEAT_MS, Heartbeat, MAX_COPIES_LISTED, MAX_CUT_OFF, NodeStats, PROBED_WITHIN_MS,
+};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
 use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, SITE_FAILS_WITHIN_MS, SUSPECT_MS};
@@ -20,6 +22,8 @@ pub struct NodeWatch {
     heard_healthy: bool,
     /// Its link has closed since its last heartbeat, which may therefore be from before a restart.
     pub has_hung_up: bool,
+    /// How long after its last healthy heartbeat it hung up, if it has.
+    ran_on_ms: Option<Millis>,
     /// How long it has not heard each suspect, in the order of their ids.
     silences: Vec<(ProcessId, Millis)>,
     /// When its last heartbeat came, and since when it has been healthy without a break.
@@ -36,6 +40,11 @@ pub struct NodeWatch {
 impl NodeWatch {
     pub fn silent_ms(&self, now: Now) -> Millis {
         now.steady_ms.saturating_sub(self.listened_ms)
+    }
+
+    /// The same, less the time for which it may have run on before its next heartbeat was due.
+    fn missing_ms(&self, now: Now) -> Millis {
+        self.silent_ms(now).saturating_sub(self.ran_on_ms.map_or(HEARTBEAT_MS, |ms| ms.min(HEARTBEAT_MS)))
     }
 
     pub fn is_healthy(&self, now: Now) -> bool {
@@ -96,9 +105,11 @@ impl Watch {
         self.heard_ms.insert(from, now.steady_ms);
     }
 
-    pub fn note_link_down(&mut self, peer: Peer) {
+    pub fn note_link_down(&mut self, now: Now, peer: Peer) {
         self.heard_ms.remove(&peer);
-        self.nodes.get_mut(&peer.id).into_iter().for_each(|node| node.has_hung_up |= peer.guest == 0);
+        if let Some(node) = self.nodes.get_mut(&peer.id).filter(|_| peer.guest == 0) {
+            (node.has_hung_up, node.ran_on_ms) = (true, Some(node.silent_ms(now)));
+        }
     }
 
     pub fn note_height(&mut self, from: ProcessId, height: Height) {
@@ -133,7 +144,7 @@ impl Watch {
         (node.heartbeat_ms, node.has_hung_up) = (Some(now.steady_ms), false);
         node.cut_off = cut_off.iter().copied().take(MAX_CUT_OFF).collect();
         if healthy {
-            (node.listened_ms, node.heard_healthy) = (now.steady_ms, true);
+            (node.listened_ms, node.heard_healthy, node.ran_on_ms) = (now.steady_ms, true, None);
         }
         node.silences = silences.iter().copied().take(charter.members.len()).collect();
         node.silences.sort_unstable();
@@ -270,9 +281,13 @@ impl Watch {
     }
 
     fn is_unheard_for(&self, now: Now, id: ProcessId, time_ms: Millis) -> bool {
-        let agrees = |peer: &&NodeWatch| peer.has_missed(id, time_ms);
+        // A peer that has been out of touch was not asked to probe in time.
+        let agrees = |peer: &&NodeWatch| {
+            let was_asked = now.steady_ms >= peer.healthy_since_ms + time_ms;
+            peer.has_missed(id, time_ms + if was_asked { 0 } else { PROBED_WITHIN_MS })
+        };
         let asked = self.nodes.values().filter(|peer| peer.is_healthy(now));
-        self.node(id).is_some_and(|node| node.silent_ms(now) >= time_ms)
+        self.node(id).is_some_and(|node| node.missing_ms(now) >= time_ms)
             && 2 * asked.clone().filter(agrees).count() > asked.count()
     }
 }
@@ -292,9 +307,9 @@ mod tests {
         let [router, client] = [1, 2].map(|guest| Peer { id, guest });
         watch.note_message(now, router);
         watch.note_message(now, client);
-        watch.note_link_down(client);
+        watch.note_link_down(now, client);
         assert!(watch.hears(now, id));
-        watch.note_link_down(router);
+        watch.note_link_down(now, router);
         assert!(!watch.hears(now, id));
     }
 

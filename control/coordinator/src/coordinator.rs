@@ -20,6 +20,8 @@ pub struct Coordinator {
     chain: ChainClient,
     planner: Planner,
     in_flight: Option<InFlight>,
+    /// A block has come in this turn, and the next batch does not wait for a tick.
+    has_news: bool,
     /// Each approver's hints, and when it gave them.
     hints: BTreeMap<ProcessId, (Millis, Hints)>,
     /// The layout that was last seen, and until when to be patient with it.
@@ -51,6 +53,7 @@ impl Coordinator {
             chain: ChainClient::open(start, files)?,
             planner: Planner::default(),
             in_flight: None,
+            has_news: false,
             hints: BTreeMap::new(),
             layout: 0,
             patient_until_ms: 0,
@@ -102,6 +105,14 @@ impl Coordinator {
         self.in_flight.take_if(|batch| batch.number <= judged || batch.is_lost(hints));
     }
 
+    fn act(&mut self, now: Now, out: &mut Outbox) {
+        self.has_news = false;
+        self.catch_up(now);
+        if self.in_flight.is_none() && self.is_active() && self.chain.is_fresh(now) && !self.chain.forked() {
+            self.in_flight = self.propose(now, out);
+        }
+    }
+
     fn propose(&mut self, now: Now, out: &mut Outbox) -> Option<InFlight> {
         let head = self.chain.head();
         if head.height == self.planned_on && now.steady_ms < self.plan_at_ms {
@@ -136,7 +147,9 @@ impl Machine for Coordinator {
             Message::Chain(message)
                 if charter.member(from.id).is_some_and(|member| member.role == Role::Approver) =>
             {
-                self.chain.handle_message(now, from, message, out)
+                let head = self.chain.head();
+                self.chain.handle_message(now, from, message, out);
+                self.has_news |= head != self.chain.head();
             }
             Message::Control(ControlMessage::Hints(mut hints))
                 if charter.role(from.id) == Some(Role::Approver) =>
@@ -158,20 +171,17 @@ impl Machine for Coordinator {
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         self.chain.handle_tick(now, out);
-        self.catch_up(now);
         if now.steady_ms >= self.hints_at_ms {
             self.hints_at_ms = now.steady_ms + HINTS_MS;
             self.chain.tell_approvers(ControlMessage::WantHints(now.steady_ms), out);
         }
-        if !self.is_active() || !self.chain.is_fresh(now) || self.chain.forked() {
-            return;
-        }
-        if self.in_flight.is_none() {
-            self.in_flight = self.propose(now, out);
-        }
+        self.act(now, out);
     }
 
-    fn flush(&mut self, _now: Now, _out: &mut Outbox) -> Result<(), DiskError> {
+    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        if self.has_news {
+            self.act(now, out);
+        }
         self.chain.check_disk()
     }
 

@@ -15,7 +15,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::bounds::{MAX_VOTERS, REST_FACTOR};
+use crate::bounds::{MAX_SKIPS, MAX_VOTERS, REST_FACTOR};
 use crate::charter::{CharterError, check_charter, check_genesis};
 use crate::coordinators::Coordinators;
 use crate::dial::Dial;
@@ -573,6 +573,20 @@ impl Map {
         let placement = Placement::new(self.shares(), &range);
         let due = placement.due(&placement.needs(), self.time_ms(), |_, _| false).and_then(Result::ok);
         due.filter(|_| range.order().is_none()).map_or_else(Nodes::new, |due| due.destinations)
+    }
+
+    /// Where the range's open repair could go at once if its destination stalled.
+    pub fn other_destinations(&self, id: RangeId) -> Nodes {
+        let Some(mut range) = self.ranges.get(id).cloned() else { return Nodes::new() };
+        let Some(Task::Move { add: Some(to), cause: Cause::Repair, .. }) =
+            range.activity_mut().order.take().map(|order| order.task)
+        else {
+            return Nodes::new();
+        };
+        range.skip(to.node, (Some(Millis::MAX), Millis::MAX), MAX_SKIPS);
+        let placement = Placement::new(self.shares(), &range);
+        let due = placement.due(&placement.needs(), self.time_ms(), |_, _| false);
+        due.and_then(Result::ok).map_or_else(Nodes::new, |due| due.destinations)
     }
 
     /// When a range that moves now may make a balance move, or use a node that stalls now.

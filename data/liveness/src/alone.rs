@@ -32,6 +32,8 @@ struct Pair {
     /// How many links to the peer have closed or failed to open since its last answer.
     closed_links: u8,
     word: Word,
+    /// Since when each of its answers has said that it is slow.
+    slow_since: Option<Millis>,
     /// Approvers have named it as a rival since it last answered.
     was_rival: bool,
     /// Until when it counts as ignoring a copy's questions.
@@ -226,9 +228,15 @@ impl Alone {
         let pair = self.pairs.entry(node).or_default();
         (pair.word, pair.closed_links, pair.was_rival) = (word, 0, false);
         pair.missed = (word.fitness == Fitness::Unfit).then(|| pair.missed.unwrap_or((now, 0)));
+        pair.slow_since = (word.fitness == Fitness::Slow).then(|| pair.slow_since.unwrap_or(now));
         if word.fitness == Fitness::Fit && pair.ignores_until.is_none() {
             self.let_back(node);
         }
+    }
+
+    /// For how long the node has said that it is slow, if it does.
+    pub fn slow_for(&self, node: ProcessId, now: Millis) -> Option<Millis> {
+        Some(now - self.pairs.get(&node)?.slow_since?)
     }
 
     /// Forgets the nodes that have been retired. Each copy takes those for out.

@@ -109,8 +109,8 @@ pub const GATHER_MS_PER_MEMBER: Millis = 8;
 /// swamp the network, so in a cluster of more members than these a leader has only a few starting, and the fewest if it is busy.
 pub const UNPACED_MEMBERS: u64 = 64;
 pub const STARTING_MOVES: std::ops::RangeInclusive<u64> = 4..=12;
-/// In a cell it has up to this many times as many. An idle leader then starts all of a lost node's repairs together.
-pub const MOST_SHARING_MOVES: u64 = 8;
+/// In a cell it has up to this many times as many. Even a busy leader then starts all of a lost node's repairs together.
+pub const MOST_SHARING_MOVES: u64 = 28;
 /// A move counts among those until it ends, or for this long if it is stuck.
 pub const STARTING_MS: Millis = 4000;
 /// The event loop's lateness and a lookup's time are means over about this many ticks.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::starts::StartId;
-use countersign_types::wire::health::{Isolation, MAX_CUT_OFF};
+use countersign_types::wire::health::{Isolation, MAX_CUT_OFF, PROBED_WITHIN_MS};
 use countersign_types::{Millis, ProcessId};
 
 use self::slow_answer::SlowAnswer;
@@ -146,6 +146,12 @@ impl Peers {
 
     pub fn silent_for(&self, node: ProcessId, now: Millis) -> Millis {
         self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
+    }
+
+    /// The same for approvers, who ask how long it has not been heard.
+    pub fn unheard_for(&self, node: ProcessId, now: Millis) -> Millis {
+        let Some(State { silent_since: Some(since), heard_at, .. }) = self.get(node) else { return 0 };
+        now - since.saturating_sub(PROBED_WITHIN_MS).max(heard_at.unwrap_or(0))
     }
 
     /// Whether the node has lately been silent and come back, or answered slowly, and so is likely to end its present silence

@@ -55,7 +55,7 @@ impl Scale {
     /// How many moves a busy leader and an idle one may be starting, if there is a limit. Moves within a cell share
     /// their packets, so more of them cost the network the same.
     pub fn starting_moves(self) -> Option<RangeInclusive<u64>> {
-        let sharing = (self.nodes.min(MANY_NODES) / self.partners.max(1)).clamp(1, MOST_SHARING_MOVES);
+        let sharing = (self.nodes.min(MANY_NODES) / self.partners.max(1)).pow(2).clamp(1, MOST_SHARING_MOVES);
         (self.members > UNPACED_MEMBERS)
             .then(|| sharing * STARTING_MOVES.start()..=sharing * STARTING_MOVES.end())
     }
@@ -85,7 +85,7 @@ mod tests {
         let small = Scale { members: 40, ..IN_CELLS };
         assert_eq!(
             [ALL_TO_ALL, IN_CELLS, small].map(Scale::starting_moves),
-            [Some(4..=12), Some(32..=96), None]
+            [Some(4..=12), Some(112..=336), None]
         );
     }
 }

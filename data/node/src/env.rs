@@ -85,6 +85,7 @@ pub struct Local {
     pub piece_bytes: usize,
     /// Each frozen view holds a clone, so this counts them.
     pub views: Arc<()>,
+    pub small_views: Arc<()>,
     /// The spans that copies here had before an image took them past a split, which left the child empty.
     pub skipped: Vec<Span>,
     pub permit: Permit,

@@ -221,6 +221,10 @@ pub const REFUSED_AFTER_MS: Millis = 5000;
 pub const UNDO_AFTER_MS: Millis = 3000;
 /// A repair's destination that was silent already is tried for this long, in case it has come back.
 pub const TRY_SILENT_MS: Millis = 1000;
+/// A repair that has waited this long for its turn at a destination goes elsewhere, if that has said for the second of these
+/// that it is slow. A node says so for less after one bad moment.
+pub const STARVED_QUEUE_MS: Millis = 2000;
+pub const STARVED_MS: Millis = OWN_FAILURE_MS + 1000;
 /// A leader hands over if the other voters have not confirmed for this long that its learner is stalled.
 pub const UNCONFIRMED_MS: Millis = 4000;
 /// The least time that a learner gets, however short the charter's time for a death.
@@ -236,6 +240,8 @@ pub const REVIVED_WITHIN_MS: Millis = 4_000;
 pub const BUSY_ONE_IN: u64 = 1000;
 /// Time enough for a leader's wish to split to become an order.
 pub const BUSY_FOR_MS: Millis = 60_000;
+/// A node that gathers receipts looks this often whether its moves have all ended.
+pub const GATHER_REVIEW_MS: Millis = 100;
 /// What the map still does not show is repeated after this many spacings, or up to twice that.
 pub const SPACINGS_PER_REPEAT: Millis = 4;
 pub const STATEMENTS_PER_BATCH: usize = 256;
@@ -253,12 +259,16 @@ pub const REPAIR_HELD_MS: Millis = 15_000;
 // Images
 
 pub const CONCURRENT_IMAGES: usize = 4;
+/// A small image only waits for round trips, so this many share the place of a large one.
+pub const SMALL_IMAGES_PER_LARGE: usize = 8;
 /// A range can lose a voter while it waits, and its repair cannot be ordered until this move has ended.
 pub const RERANK_MS: Millis = 500;
 pub const PULL_AGAIN_MS: Millis = 1000;
 /// An asker repeats its question this often, and a voter holds its image or its entries for this long after that.
 pub const ASK_HOLD_MS: Millis = 200;
 pub const HOLD_MS: Millis = 5000;
+/// One that has its image repeats how far it has replayed. Most have caught up, and only wait to be made voters.
+pub const REPEAT_REPLAYED: Backoff = Backoff { first_ms: 2 * ASK_HOLD_MS, most_ms: 4 * ASK_HOLD_MS };
 /// A round ends if no voter comes closer to its index for this long. A range tries again soon, and then ever more
 /// rarely, since each round has the voters read all of it.
 pub const REACH_MS: Millis = 1000;
@@ -267,6 +277,9 @@ pub const ROUND_RETRY: Backoff = Backoff { first_ms: 20, most_ms: 2000 };
 pub const STALLED_IMAGE_MS: Millis = 30_000;
 /// The frozen views of one node. Each keeps its range's buffered rows and tables from being freed.
 pub const MAX_VIEWS: usize = 32;
+/// Those of ranges up to this size are counted apart. A lost node's partners each ask for dozens at once.
+pub const SMALL_VIEW_BYTES: u64 = 128 << 10;
+pub const MAX_SMALL_VIEWS: usize = 256;
 /// The most that an asker may choose, and how many one task hashes.
 pub const PIECE_BYTES: usize = 1 << 20;
 pub const PIECES_HASHED_AT_ONCE: usize = 4;

@@ -63,7 +63,7 @@ impl Teller {
         }
         let is_moving = || replicas.all().any(|replica| replica.state.open_order(env).is_some());
         if now < self.gather_until && !self.news.is_empty() && is_moving() {
-            self.send_at = self.gather_until.min(now + STATEMENT_SPACING_MS);
+            self.send_at = self.gather_until.min(now + GATHER_REVIEW_MS);
             return;
         }
         let (spacing_ms, gather_ms) = env.peers.scale().statements_ms();

@@ -32,7 +32,8 @@ pub fn tick_copies(executor: &mut Executor) {
     let Executor { env, replicas, services, .. } = executor;
     let (is_all, changed) =
         (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
-    services.checkpoints.extra_spacing_ms = env.peers.scale().extra_checkpoint_ms();
+    services.checkpoints.extra_spacing_ms =
+        if services.intake.has_images() { env.peers.scale().extra_checkpoint_ms() } else { 0 };
     env.peers.busy_copies = services.scheduler.waiting(Duty::Tick) as u64;
     services.scheduler.notice_ms = env.timeout(Timer::Notice);
     if is_all || !changed.is_empty() {
@@ -146,7 +147,7 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
         let (received, rate) =
             (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
         let allowance = services.scheduler.image_allowance(received, rate, env.learner_patience_ms());
-        pulls = allowance.div_ceil(env.options.piece_bytes as u64) as usize;
+        pulls = allowance.div_ceil(services.intake.expected_bytes(env.options.piece_bytes) as u64) as usize;
     }
     for range in catching_up.into_iter().chain(imaging.into_iter().take(pulls)).filter(|_| has_room) {
         placement::make_way_for(executor, range);

@@ -18,6 +18,9 @@ use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed, Span};
 
 /// How often a node sends each approver a [`Heartbeat`].
 pub const HEARTBEAT_MS: Millis = 500;
+/// Most nodes probe another only once approvers have missed it, and their findings are this much late at most. So they
+/// count its silence from up to this long before their first probe.
+pub const PROBED_WITHIN_MS: Millis = 5 * HEARTBEAT_MS;
 /// How long an approver keeps a claim that is not repeated, and the most that a slow node may ask for.
 pub const GRANT_MS: Millis = 5 * HEARTBEAT_MS / 2;
 pub const MOST_GRANT_MS: Millis = 2 * GRANT_MS;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::order::Cause;
-use countersign_types::{Charter, Height, Millis, ProcessId, RangeId};
+use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, RulesVersion};
 
 use crate::layout::Layout;
 use crate::{Due, Map, Obstacle, Refusal};
@@ -18,13 +18,14 @@ const DOUBTED_PER_REFRESH: usize = 256;
 
 /// Every process replays a batch in one go, and this many moves hold it up for about 10 ms.
 const MOVES_PER_BATCH: usize = 2_048;
-/// Beyond this many members a batch is smaller, since all replay it at the same moment and many may share a machine.
+// UNTIL-SIGNED: beyond this many members the last release's coordinators send smaller batches, which is no neglect.
 const MANY_MEMBERS: usize = 256;
 const MOVES_PER_BATCH_FOR_MANY: usize = 512;
 
 /// The most moves that an honest coordinator puts in one batch.
 pub fn full_batch(charter: &Charter) -> usize {
-    if charter.members.len() > MANY_MEMBERS { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH }
+    let is_small = charter.members.len() > MANY_MEMBERS && charter.rules < RulesVersion::V7;
+    if is_small { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH }
 }
 
 /// Not part of the map: only coordinators and approvers need one.

@@ -366,7 +366,7 @@ impl Heartbeats {
                 head: env.chain.head(),
                 healthy: env.is_sound(),
                 mark: mark.clone(),
-                silences: suspects.iter().map(|&node| (node, env.silent_for(node))).collect(),
+                silences: suspects.iter().map(|&node| (node, env.peers.unheard_for(node, now))).collect(),
                 cut_off: cut_off.clone(),
                 stats: stats.clone(),
             };

@@ -150,7 +150,7 @@ impl Consents {
             return false;
         };
         out.push(Action::Probe(node));
-        let says_so = env.is_full(node) || is_unfit(order, env);
+        let says_so = env.is_full(node) || is_unfit(order, env) || is_starved(copy, node, env);
         if env.silent_for(node) >= UNCONFIRMED_MS / 2 || says_so || self.stall == Some(version) {
             return true;
         }
@@ -269,6 +269,14 @@ pub fn has_bad_sector(node: ProcessId, env: &Env) -> bool {
 pub fn is_unfit(order: &Order, env: &Env) -> bool {
     matches!(order.task, Task::Move { add: Some(to), cause: Cause::Balance | Cause::Stray, .. }
         if has_bad_sector(to.node, env))
+}
+
+/// Whether a repair's destination has long said that it is slow, while the rules would send the copy to one that is not.
+pub fn is_starved(copy: &State, destination: ProcessId, env: &Env) -> bool {
+    let slow_ms = |node| env.peers.alone.slow_for(node, env.now());
+    let is_prompt = |&node: &ProcessId| env.hears(node) && slow_ms(node).is_none();
+    slow_ms(destination) >= Some(STARVED_MS)
+        && env.chain.map().other_destinations(copy.range()).iter().any(is_prompt)
 }
 
 /// Whether a voter is lost that the move may not name, or has no step left to. Its destination must then leave, so that a repair can

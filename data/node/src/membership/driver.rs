@@ -10,8 +10,8 @@ use countersign_types::wire::replica::Body;
 use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 
 use super::consent::{
-    is_degraded, is_free, is_given_up, is_overtaken, is_unfit, lost_voter, may_give_back, must_be_undone,
-    promotion,
+    is_degraded, is_free, is_given_up, is_overtaken, is_starved, is_unfit, lost_voter, may_give_back,
+    must_be_undone, promotion,
 };
 use super::resize;
 use crate::action::Actions;
@@ -44,8 +44,8 @@ struct Work {
     credit_ms: Millis,
     /// Whether the learner has been given time for the other copies that are queued on its node.
     has_queue_credit: bool,
-    /// What it has pulled of its latest image.
-    pulled_bytes: u64,
+    /// What it has pulled of its latest image, once it has asked for one.
+    pulled_bytes: Option<u64>,
     /// The step that it asks consent for, and since when.
     pending: Option<(PendingStep, Millis)>,
     /// What it had applied then. A voter that trails by a steady time would never reach its latest entry.
@@ -150,7 +150,7 @@ impl Driver {
     pub fn note_pulled(&mut self, copy: &State, seat: Seat, bytes: u64, env: &Env) {
         if self
             .learner_work(copy, seat)
-            .is_some_and(|work| std::mem::replace(&mut work.pulled_bytes, bytes) < bytes)
+            .is_some_and(|work| work.pulled_bytes.replace(bytes).unwrap_or(0) < bytes)
         {
             self.credit(copy, seat, env);
         }
@@ -164,7 +164,7 @@ impl Driver {
     pub fn bytes_to_copy(&self, copy: &State, env: &Env) -> u64 {
         let Some((order, Stage::Waiting | Stage::Learning)) = copy.open_order(env) else { return 0 };
         let unready = order.task.arriving().iter().filter(|seat| !copy.raft.is_follower_ready(seat.node));
-        let pulled_bytes = self.work.as_ref().map_or(0, |work| work.pulled_bytes);
+        let pulled_bytes = self.work.as_ref().and_then(|work| work.pulled_bytes).unwrap_or(0);
         (unready.count() as u64 * copy.estimated_bytes()).saturating_sub(pulled_bytes)
     }
 
@@ -280,6 +280,13 @@ impl Work {
         let (silence_ms, tried_ms) =
             if is_degraded(copy, env) { (UNDO_AFTER_MS, TRY_SILENT_MS) } else { (patience_ms, patience_ms) };
         if env.silent_for(learner.node) >= silence_ms && elapsed_ms >= tried_ms {
+            return true;
+        }
+        // The copy still waits in the node's queue, so nothing is lost by sending it elsewhere.
+        if elapsed_ms >= STARVED_QUEUE_MS
+            && self.pulled_bytes.is_none()
+            && is_starved(copy, learner.node, env)
+        {
             return true;
         }
         // It waits for operators, through no fault of its own.

@@ -140,21 +140,15 @@ impl Replica {
         }
     }
 
-    /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
-    pub fn handle_piece(
-        &mut self,
-        from: ProcessId,
-        piece: Piece,
-        is_blocked: bool,
-        turn: &mut Turn,
-    ) -> usize {
-        let (bytes, is_first) = (piece.items.len(), piece.summary.is_some());
+    /// Returns whether it is taken. `is_blocked` says that another copy here still owns some of the keys.
+    pub fn handle_piece(&mut self, from: ProcessId, piece: Piece, is_blocked: bool, turn: &mut Turn) -> bool {
+        let is_first = piece.summary.is_some();
         let is_taken =
             self.images.handle_piece((&mut self.state, &mut self.tail), (from, piece), is_blocked, turn);
         if is_first {
             self.follow_map(turn);
         }
-        if is_taken { bytes } else { 0 }
+        is_taken
     }
 
     pub fn begin_streamed(&mut self, summary: Summary, is_blocked: bool, turn: &mut Turn) {

@@ -157,6 +157,11 @@ impl Replica {
         self.images.abandon(&mut self.state, turn);
     }
 
+    /// Its image has turned out too large for the turn that it has.
+    pub fn queue_again(&mut self, turn: &mut Turn) {
+        self.images.queue_again(&mut self.state, turn);
+    }
+
     pub fn settle_disputes(&mut self, settlement: &Endorsed<Settlement>, Turn { env, out, .. }: &mut Turn) {
         self.leader
             .iter_mut()

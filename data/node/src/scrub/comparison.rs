@@ -227,7 +227,7 @@ impl Comparison {
     /// Unless it `is_over`, whatever called for it still does.
     fn end(&mut self, copy: &State, is_over: bool, env: &Env, out: &mut Actions) {
         let Some(running) = self.running.take() else { return };
-        running.round.release(None, out);
+        running.round.release(None, env, out);
         self.is_suspicious |= running.is_suspicious && !is_over;
         // Anyone can give a cause, and each round has the voters read all of the range.
         if running.is_suspicious || copy.is_doubted() {

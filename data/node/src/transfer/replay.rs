@@ -4,7 +4,7 @@ use countersign_raft::Index;
 use countersign_types::Millis;
 
 use super::pace::LAP_MS;
-use crate::limits::ASK_HOLD_MS;
+use crate::limits::REPEAT_REPLAYED;
 
 pub struct Replay {
     /// The image's index, when the copy asked for it, and when it had it.
@@ -13,19 +13,22 @@ pub struct Replay {
     began_at: Millis,
     /// What it last told the voters, and when.
     told: (Index, Millis),
+    /// How often it has repeated that.
+    repeats: u32,
 }
 
 impl Replay {
     pub fn new(from: Index, asked_at: Millis, began_at: Millis) -> Self {
-        Self { from, asked_at, began_at, told: (0, 0) }
+        Self { from, asked_at, began_at, told: (0, 0), repeats: 0 }
     }
 
     /// Whether to tell the voters now that it has come this far.
     ///
     /// Time in which it hears no leader says nothing of its speed, and so does not count.
     pub fn is_news(&mut self, replayed: Index, is_led: bool, now: Millis) -> bool {
-        let is_news = self.told.0 != replayed || now - self.told.1 >= ASK_HOLD_MS;
+        let is_news = self.told.0 != replayed || now - self.told.1 >= REPEAT_REPLAYED.wait_ms(self.repeats);
         if is_news {
+            self.repeats = if self.told.0 == replayed { self.repeats.saturating_add(1) } else { 0 };
             let unled_ms = if is_led { 0 } else { now - self.told.1.max(self.began_at) };
             (self.asked_at, self.began_at) = (self.asked_at + unled_ms, self.began_at + unled_ms);
             self.told = (replayed, now);

@@ -114,19 +114,20 @@ impl Round {
     }
 
     /// Ends the holding of its image. The voters keep the entries after `replayed`.
-    pub fn release(&self, replayed: Option<Index>, out: &mut Actions) {
-        self.tell(ImageNote::Release { nonce: self.hold.nonce, replayed }, out);
+    pub fn release(&self, replayed: Option<Index>, env: &Env, out: &mut Actions) {
+        self.tell(ImageNote::Release { nonce: self.hold.nonce, replayed }, env, out);
     }
 
-    fn tell(&self, note: ImageNote, out: &mut Actions) {
-        self.answers.iter().for_each(|(seat, _)| out.send(*seat, Body::Image(note)));
+    fn tell(&self, note: ImageNote, env: &Env, out: &mut Actions) {
+        let living = self.asked().filter(|seat| env.hears(seat.node) || !env.is_dead(seat.node));
+        living.for_each(|seat| out.send(seat, Body::Image(note)));
     }
 
     /// Repeats the question if that is due, which also keeps the voters holding.
     pub fn ask(&mut self, env: &Env, out: &mut Actions) {
         if env.now() >= self.ask_at {
             self.ask_at = env.now() + env.peers.patience(ASK_HOLD_MS);
-            self.tell(ImageNote::Hold(self.hold), out);
+            self.tell(ImageNote::Hold(self.hold), env, out);
         }
     }
 

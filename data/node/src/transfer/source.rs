@@ -294,7 +294,11 @@ impl Source {
             if held.index > copy.applied() {
                 return true;
             }
-            let has_room = Arc::strong_count(&env.local.views) <= MAX_VIEWS;
+            let (views, most) = match copy.estimated_bytes() {
+                ..=SMALL_VIEW_BYTES if !held.is_check => (&env.local.small_views, MAX_SMALL_VIEWS),
+                _ => (&env.local.views, MAX_VIEWS),
+            };
+            let has_room = Arc::strong_count(views) <= most;
             if held.index < copy.applied() || !copy.is_whole() || !has_room {
                 return false;
             }
@@ -303,7 +307,7 @@ impl Source {
             let pages = pages.into_iter().map(|row| (Space::Kept, Span::prefixed(&Page::key(row))));
             let view = store
                 .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
-            let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
+            let (summary, _slot) = (copy.summary.clone(), views.clone());
             // A new copy takes only what scans give, and makes its own tables of that.
             let queue = if held.is_check { Queue::Comparison } else { Queue::Image };
             let contents = Arc::new(Contents { view, summary, piece_bytes, is_thorough, queue, _slot });

@@ -41,6 +41,8 @@ const PATIENCE_MS: Millis = 30_000;
 /// Every turn checks all of a node's copies for overlaps, or only a sample in a map of more ranges than this.
 const CHECKED_RANGES: usize = 10_000;
 const SAMPLED_COPIES: usize = 500;
+/// The same where the nodes act as a large cluster's, and each has as many copies.
+const SAMPLED_IN_CELL: usize = 10;
 /// Small enough that a few writes make a copy that missed them need a snapshot.
 pub const LOG_BYTES: usize = 4 << 10;
 
@@ -67,6 +69,8 @@ pub struct Host {
 pub struct Cluster {
     /// For nodes that start from now on. Without it they act as in a large cluster, where only an `Append` has entries.
     pub sends_early: bool,
+    /// They also act as if their cluster had at least this many nodes.
+    pub least_nodes: u64,
     pub genesis: Arc<Genesis>,
     pub keys: Testbed,
     missed_bytes: u64,
@@ -148,6 +152,7 @@ impl Cluster {
             slow_logs: BTreeSet::new(),
             // Large clusters send no early entries, so CI runs the scenarios both ways.
             sends_early: std::env::var_os("COUNTERSIGN_LATE").is_none(),
+            least_nodes: 0,
             slow_files: BTreeSet::new(),
             slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
@@ -193,6 +198,7 @@ impl Cluster {
             log_bytes: self.log_bytes,
             missed_bytes: self.missed_bytes,
             early_members: if self.sends_early { u64::MAX } else { 0 },
+            least_nodes: self.least_nodes,
             ..Options::default()
         };
         options.pending_bytes = self.pending_bytes.get(&id).copied().unwrap_or(options.pending_bytes);
@@ -374,9 +380,10 @@ impl Cluster {
         }
         if let Program::Node(node) = program {
             let is_huge = node.chain().map().range_count() > CHECKED_RANGES;
+            let checked = if is_huge { SAMPLED_COPIES } else { usize::MAX };
             let mut spans: Vec<_> = node
                 .copies()
-                .take(if is_huge { SAMPLED_COPIES } else { usize::MAX })
+                .take(if self.least_nodes > 0 { SAMPLED_IN_CELL } else { checked })
                 .filter(|copy| copy.consistent)
                 .map(|copy| &copy.shape.span)
                 .collect();

@@ -37,6 +37,7 @@ mod parting;
 mod pieces;
 mod promised_times;
 mod proofs;
+mod racks;
 mod reads;
 mod rebuilds;
 mod refills;

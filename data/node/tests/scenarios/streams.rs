@@ -92,7 +92,7 @@ fn a_small_image_takes_one_round_trip_from_its_question_to_its_rows() {
     };
     let questions =
         cluster.history.iter().filter(|it| it.from.id == spare && bodies(it).iter().any(is_question));
-    assert_eq!(questions.count(), cluster.voters().len());
+    assert_eq!(questions.count(), cluster.voters().len() - 1, "one for each living voter");
 }
 
 #[test]
@@ -257,6 +257,15 @@ fn one_note_has_a_holder_send_no_more_than_two_pieces() {
     cluster.deliver_again(&[greedy]);
     cluster.run(500);
     assert_eq!(numbers_sent(&cluster), [0, 1, 2]);
+}
+
+#[test]
+fn a_large_image_is_streamed_and_staged_over_the_tombstones_of_an_earlier_copy() {
+    let (mut cluster, spare) = with_pieces(RulesVersion::NEWEST, 30);
+    let mut store = cluster.disk(spare).store();
+    [Some(bytes("left")), None].into_iter().for_each(|value| store.put(Space::Data, bytes("old"), value));
+    assert_repaired(&mut cluster, spare);
+    assert_eq!((numbers_sent(&cluster), pulls(&cluster)), (Vec::from_iter(0..30), 0));
 }
 
 #[test]

@@ -140,12 +140,19 @@ impl Images {
         self.queue(copy, turn);
     }
 
+    pub fn queue_again(&mut self, copy: &mut State, turn: &mut Turn) {
+        if matches!(self.stage, Stage::Asking(_) | Stage::Pulling(..)) {
+            self.has_streamed &= self.stream.is_none();
+            self.want(copy, turn);
+        }
+    }
+
     /// Ends any round that is under way.
     fn enter(&mut self, stage: Stage, turn: &mut Turn) {
         self.stream = None;
         match std::mem::replace(&mut self.stage, stage) {
             Stage::Asking(round) | Stage::Pulling(round, _) | Stage::Replaying(round, _) => {
-                round.release(None, turn.out)
+                round.release(None, turn.env, turn.out)
             }
             Stage::Wanted { queued_at: Some(since) } => {
                 self.need.iter_mut().for_each(|need| need.moved_at += turn.env.now() - since)
@@ -233,7 +240,7 @@ impl Images {
             Stage::Replaying(round, replay) => {
                 if replay.is_news(commit, copy.raft.following(env).is_some(), env.now()) {
                     copy.raft.following(env).into_iter().for_each(|leader| round.include(leader));
-                    round.release(Some(commit), turn.out);
+                    round.release(Some(commit), env, turn.out);
                 }
             }
         }

@@ -1,0 +1,95 @@
+//! How soon a cell of a large cluster repairs the node that it has lost with a rack.
+
+use countersign_types::machine::TICK_MS;
+use countersign_types::report::Kind;
+use countersign_types::wire::health::HEARTBEAT_MS;
+use countersign_types::wire::replica::Body;
+use countersign_types::{Millis, ProcessId, Role};
+
+use crate::altered::bodies;
+use crate::cluster::{Cluster, DEAD_AFTER_MS};
+use crate::congestion::Queues;
+
+const LOST: ProcessId = ProcessId(0);
+const STARVED: ProcessId = ProcessId(1);
+
+/// Most nodes share no range with the lost one, and so probe it only when approvers ask.
+#[test]
+fn a_death_comes_within_a_heartbeat_of_its_time_and_never_before() {
+    for phase_ms in (0..HEARTBEAT_MS).step_by(120) {
+        let mut cluster = Cluster::new(12, 1);
+        let lost = cluster.voters()[0];
+        cluster.run(DEAD_AFTER_MS + phase_ms);
+        cluster.lose_power(lost);
+        let lost_ms = cluster.now_ms();
+        cluster.run_until("it was dead", |it| it.map().is_dead(lost));
+        let took_ms = cluster.now_ms() - lost_ms;
+        assert!((DEAD_AFTER_MS..DEAD_AFTER_MS + HEARTBEAT_MS + 200).contains(&took_ms), "{took_ms}");
+    }
+}
+
+/// Each survivor takes about 75, as in a cell of 15 nodes with 1,200 copies each.
+#[test]
+fn small_repairs_take_a_few_dozen_round_trips_in_all_and_few_notes_each() {
+    const ROUND_TRIP_MS: Millis = 120;
+    let mut cluster = Cluster::new(5, 500);
+    cluster.least_nodes = 450;
+    let nodes = cluster.with_role(Role::Node);
+    nodes.iter().for_each(|&node| cluster.restart(node));
+    cluster.run(8_000);
+    cluster.lose_power(LOST);
+    cluster.run(DEAD_AFTER_MS);
+    let (mut queues, repairs) = (Queues::around_all(&nodes), cluster.map().copies_on(LOST) as usize);
+    cluster.lose(move |sent| sent.from.id.0 < 5 && sent.to.0 < 5);
+    cluster.run_until("the repairs were ordered", |it| it.map().orders().len() > 0);
+    let ordered_ms = cluster.now_ms();
+    cluster.history.clear();
+    while cluster.map().copies_on(LOST) > 0 {
+        assert!(cluster.now_ms() - ordered_ms < 60_000);
+        cluster.run(TICK_MS);
+        queues.pass_on(&mut cluster, |_, _, _| ROUND_TRIP_MS / 2 - TICK_MS);
+    }
+    let round_trips = (cluster.now_ms() - ordered_ms) / ROUND_TRIP_MS;
+    let notes = cluster.history.iter().flat_map(bodies).filter(|it| matches!(it, Body::Image(_))).count();
+    println!("{round_trips} round trips, and {} notes about each image", notes / repairs);
+    assert!(round_trips <= 30 && notes <= 40 * repairs);
+}
+
+/// The ranges that might go to the starved node take ten pieces each. Returns how long their repairs took.
+fn repair_beside_a_starved_node(cluster: &mut Cluster) -> Millis {
+    let (map, value) = (cluster.map(), "x".repeat(270_000));
+    let shapes = map.ranges_on(LOST).into_iter().filter_map(|range| map.shape(range));
+    for shape in Vec::from_iter(shapes.filter(|it| !it.has_voter(STARVED))) {
+        let start = String::from_utf8_lossy(&shape.span.start).into_owned();
+        (0..10).for_each(|piece| cluster.set(&format!("{start}:{piece}"), &value));
+        cluster.history.clear();
+    }
+    let starve = |cluster: &mut Cluster| {
+        cluster.stall(&[STARVED], 300, |_| {});
+        cluster.history.clear();
+    };
+    (0..20).for_each(|_| starve(cluster));
+    cluster.lose_power(LOST);
+    let lost_ms = cluster.now_ms();
+    while cluster.map().copies_on(LOST) > 0 {
+        assert!(cluster.now_ms() - lost_ms < 60_000, "{}", cluster.describe());
+        starve(cluster);
+    }
+    cluster.now_ms() - lost_ms - DEAD_AFTER_MS
+}
+
+#[test]
+fn repairs_that_queue_at_a_starved_destination_go_elsewhere() {
+    let mut cluster = Cluster::new(5, 150);
+    let took_ms = repair_beside_a_starved_node(&mut cluster);
+    println!("they took {took_ms} ms");
+    assert!(took_ms < 8_000 && cluster.reported.contains(&Kind::LearnerStalled));
+    assert!(!cluster.reported.contains(&Kind::StallDisputed));
+}
+
+#[test]
+fn they_wait_if_no_other_node_may_take_them() {
+    let mut cluster = Cluster::new(4, 48);
+    repair_beside_a_starved_node(&mut cluster);
+    assert!(!cluster.reported.contains(&Kind::LearnerStalled));
+}
