@@ -139,6 +139,8 @@ class Machine:
             if role == "router":
                 words += [f"--users={self.bed / 'users.toml'}", f"--threads={self.state['threads']}"]
                 words += [f"--listen={self.local}:{ROUTER_PORT}"]
+                if "forward_listen" in process:
+                    words += [f"--forward-listen={process['forward_listen']}"]
             elif "listen" in process:
                 words += [f"--listen={process['listen']}"]
             if role == "node":

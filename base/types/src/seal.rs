@@ -63,6 +63,7 @@ enum Purpose {
     Challenge,
     Stamped,
     HashedSealed,
+    Envelope,
 }
 
 /// What the seal covers in an entry that release 0.3.0 stored.
@@ -144,8 +145,19 @@ impl Key {
 
     /// For a write's encoding. SipHash alone is slow for that many bytes, so it covers only their length and their hash.
     pub fn seal(&self, sealed: &[u8]) -> Tag {
-        let head = (Purpose::HashedSealed as u128 | (sealed.len() as u128) << 64).to_le_bytes();
-        self.mac([head, self.hash(sealed)].as_flattened())
+        self.mac_of_hash(Purpose::HashedSealed, sealed)
+    }
+
+    /// For a message that goes through a forwarder.
+    #[inline]
+    pub fn envelope(&self, contents: &[u8]) -> Tag {
+        self.mac_of_hash(Purpose::Envelope, contents)
+    }
+
+    #[inline]
+    fn mac_of_hash(&self, purpose: Purpose, bytes: &[u8]) -> Tag {
+        let head = (purpose as u128 | (bytes.len() as u128) << 64).to_le_bytes();
+        self.mac([head, self.hash(bytes)].as_flattened())
     }
 
     /// Whether that is this write's tag. An entry may still have the seal that an earlier release gave it.

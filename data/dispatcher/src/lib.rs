@@ -10,7 +10,7 @@ mod wide;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use countersign_router::{Router, decode};
+use countersign_router::{LEAST_FORWARDERS, Router, decode};
 use countersign_snapshots::Driver as Snapshots;
 pub use countersign_transactions::Counters as TransactionCounters;
 use countersign_transactions::{Driver as Transactions, Ranges};
@@ -56,7 +56,8 @@ pub struct Dispatcher {
 
 impl Dispatcher {
     /// `seed` must differ from every other dispatcher's, since snapshots and transactions are named from it.
-    pub fn new(router: Router, seed: u64) -> Self {
+    pub fn new(mut router: Router, seed: u64) -> Self {
+        router.use_forwarders(LEAST_FORWARDERS);
         let (snapshots, transactions) = (Snapshots::new(seed), Transactions::new(seed));
         Self {
             router,
@@ -274,6 +275,11 @@ impl Machine for Dispatcher {
         match message {
             Message::Transaction(message) if self.charter().role(from.id) == Some(Role::Node) => {
                 self.handle_hints(now, from, message, out)
+            }
+            Message::Forward(message) => {
+                for (node, message) in self.router.open_envelopes(now, from, message) {
+                    self.handle_message(now, node, message, out);
+                }
             }
             message => self.router.handle_message(now, from, message, out),
         }

@@ -42,6 +42,7 @@ mod router;
 mod table;
 mod writes;
 
+pub use countersign_forwarding::LEAST_FORWARDERS;
 pub use countersign_types::Failure;
 pub use limits::DEADLINE_MS;
 pub use log::Log;

@@ -235,7 +235,7 @@ impl Router {
     }
 
     /// Stops waiting for the attempt in flight, if there is one. It may still take effect.
-    fn abandon(&mut self, number: u64) {
+    pub(crate) fn abandon(&mut self, number: u64) {
         if let Some(pending) = self.table.get_mut(number)
             && let Stage::Sent(node) = pending.stage
         {

@@ -401,8 +401,13 @@ impl Table {
     /// The requests that are at `node` in any stage, oldest first. Reads the whole table.
     pub fn at(&self, node: ProcessId) -> Vec<u64> {
         let stages = [Stage::Queued(node), Stage::Sent(node), Stage::Resting(node)];
+        self.select(|it| stages.contains(&it.stage))
+    }
+
+    /// The same for any test.
+    pub fn select(&self, is_wanted: impl Fn(&Pending) -> bool) -> Vec<u64> {
         let all = self.stragglers.keys().copied().chain(self.base..self.next_number());
-        all.filter(|&number| self.get(number).is_some_and(|it| stages.contains(&it.stage))).collect()
+        all.filter(|&number| self.get(number).is_some_and(&is_wanted)).collect()
     }
 
     fn shift(&mut self) {

@@ -103,7 +103,8 @@ pub(crate) fn place(charter: &Charter, id: ProcessId) -> Hash {
     Hash::of("address", &charter.member(id).map(|member| &member.address))
 }
 
-/// Whether a member in this role has an address to dial.
+/// Whether a member in this role has an address that anyone may dial. Only routers dial a router, and it is a guest of those
+/// that it dials.
 pub(crate) fn listens(role: Role) -> bool {
     matches!(role, Role::Node | Role::Approver)
 }

@@ -25,6 +25,7 @@ mod checks;
 mod disputes;
 mod faults;
 mod feeders;
+mod forwarders;
 mod liars;
 mod moments;
 mod network;

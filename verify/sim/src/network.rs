@@ -1,6 +1,6 @@
 //! What becomes of a message on its way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Message, ProcessId};
@@ -20,6 +20,8 @@ pub struct Network {
     /// The share of messages that are held up, and for how long at most.
     pub late_percent: u32,
     pub lateness: Micros,
+    /// When the last envelopes arrive that each sender has sent each receiver.
+    pub envelopes_due: BTreeMap<(ProcessId, ProcessId), Micros>,
 }
 
 impl Network {
@@ -44,6 +46,14 @@ impl Network {
         } else {
             1 + usize::from(!is_attempt && happens(random, self.repeat_percent))
         }
+    }
+
+    /// When envelopes arrive that would at `time`. They pass others only while messages are being held up.
+    pub fn in_order(&mut self, link: (ProcessId, ProcessId), time: Micros) -> Micros {
+        if self.late_percent > 0 {
+            return time;
+        }
+        *self.envelopes_due.entry(link).and_modify(|due| *due = time.max(*due)).or_insert(time)
     }
 
     pub fn delay(&self, random: &mut Random, latency: Micros) -> Micros {

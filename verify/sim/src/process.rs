@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use countersign_chain::{Start, ownership};
+use countersign_forwarding::{Forwarder, Reception};
 use countersign_memory::MemoryDisk;
 use countersign_node::{Node, Options};
 use countersign_roles as roles;
@@ -40,6 +41,10 @@ pub struct Process {
     /// When its last slow read began, unless that was long before a node was isolated.
     pub read_slowly_at: Option<Micros>,
     pub program: Option<Program>,
+    /// Whether routers forward in its cluster. Then a router and a node each have one of these beside the program.
+    pub forwards: bool,
+    pub forwarder: Option<(Forwarder, Outbox)>,
+    pub reception: Option<Reception>,
     /// Counts its starts.
     pub life: u32,
     /// While it is paused, what has come for it.
@@ -68,6 +73,9 @@ impl Process {
             real_disk: None,
             read_slowly_at: None,
             program: None,
+            forwards: false,
+            forwarder: None,
+            reception: None,
             life: 0,
             backlog: None,
             refuses: false,
@@ -107,9 +115,14 @@ impl Process {
             let (wal, store) = real.open(&self.disk, start.seed).map_err(|e| refused(&e))?;
             (disks.wal, disks.store) = (Box::new(wal), Box::new(store));
         }
+        self.forwarder = (self.forwards && self.role == Role::Router)
+            .then(|| (Forwarder::new(start.charter.clone()), Outbox::default()));
+        self.reception =
+            (self.forwards && self.role == Role::Node).then(|| Reception::new(start.identity.clone()));
         self.program = Program::open(start, disks, options, self.now(time)).map_err(|e| refused(&*e))?;
         if let Some(Program::Router(dispatcher)) = &mut self.program {
             dispatcher.is_on_call = self.is_on_call;
+            dispatcher.router.use_forwarders(if self.forwards { 2 } else { usize::MAX });
         }
         self.life += u32::from(self.program.is_some());
         Ok(())

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub alteration_percent: u32,
     /// The operator keeps splitting ranges and letting them merge again, for as long as the storms last.
     pub churns: bool,
+    /// Routers reach cells through each other.
+    pub forwards: bool,
     pub lying_coordinator: Option<ProcessId>,
     pub lying_approver: Option<ProcessId>,
     pub lying_node: Option<ProcessId>,
@@ -115,6 +117,7 @@ impl Scenario {
             troubles: Trouble::mix(random),
             alteration_percent: pick(random, &[0, 0, 5, 30, 80]),
             churns: random.random_ratio(1, 4),
+            forwards: in_cells && !cluster.0[4].is_multiple_of(4),
             lying_coordinator: random.random_ratio(2, 5).then_some(coordinator),
             lying_approver: random.random_ratio(1, 3).then_some(approver),
             lying_node: None,

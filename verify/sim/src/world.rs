@@ -307,7 +307,9 @@ impl<'a> World<'a> {
         } else if receiver.role == Role::Observer {
             self.trace(format_args!("{} > {} {message:?}", from.id.0, to.id.0));
             self.operator.hear(from.id, *message);
-        } else if receiver.program.is_some() && receiver.peer() == to {
+        } else if receiver.program.is_some()
+            && (receiver.peer() == to || (receiver.forwarder.is_some() && to.guest == 0))
+        {
             if self.mode == Mode::Fuzz {
                 self.garble(from, to.id, &message)?;
             }
@@ -346,11 +348,17 @@ impl<'a> World<'a> {
         let Some(machine) = process.program.as_mut().map(Program::machine) else { return Ok(()) };
         match input {
             Input::Message(from, message) => match channel(from).check(&message) {
-                Ok(()) => machine.handle_message(now, from, *message, out),
+                Ok(()) => process.handle_message(now, from, *message),
                 Err(breach) => machine.handle_link_event(now, from, LinkEvent::Refused(breach)),
             },
-            Input::LinkDown(peer) => machine.handle_link_down(now, peer, out),
-            Input::Tick => machine.handle_tick(now, out),
+            Input::LinkDown(peer) => {
+                machine.handle_link_down(now, peer, out);
+                process.note_link_down(now, peer);
+            }
+            Input::Tick => {
+                machine.handle_tick(now, out);
+                process.note_tick(now);
+            }
             Input::Wake => return self.flush(id),
         }
         if process.awaited.flush {
@@ -377,6 +385,7 @@ impl<'a> World<'a> {
             let restarts = matches!(error, DiskError::Damaged(_)) || !self.harm.storming;
             return if restarts { self.start(id) } else { Ok(()) };
         }
+        process.flush_forwarder(now);
         let mut messages = std::mem::take(&mut process.outbox.messages);
         for (to, message) in messages.drain(..) {
             self.check_message(id, to.id, &message).or_else(|why| self.judge(why))?;
@@ -430,6 +439,7 @@ impl<'a> World<'a> {
     }
 
     pub fn send(&mut self, from: Peer, to: Peer, message: Message) {
+        let Some((to, message)) = self.wrap(from, to, message) else { return };
         if self.network.cuts.contains(&(from.id, to.id)) || usize::from(to.id.0) >= self.processes.len() {
             if self.network.cuts_are_noticed {
                 self.schedule_within(50 * MS, from.id, Work::LinkDown(to));
@@ -438,7 +448,10 @@ impl<'a> World<'a> {
         }
         let arrivals = self.network.arrivals(&mut self.random, &message);
         for message in std::iter::repeat_n(message, arrivals) {
-            let delay = self.network.delay(&mut self.random, self.scenario.latency);
+            let mut delay = self.network.delay(&mut self.random, self.scenario.latency);
+            if matches!(message, Message::Forward(_)) {
+                delay = self.network.in_order((from.id, to.id), self.time + delay) - self.time;
+            }
             self.deliver(delay, from, to, message);
         }
     }
@@ -467,6 +480,7 @@ impl<'a> World<'a> {
     pub fn start_with(&mut self, id: ProcessId, start: Start) -> Verdict {
         self.trace(format_args!("* start: {}", id.0));
         let process = &mut self.processes[usize::from(id.0)];
+        process.forwards = self.scenario.forwards;
         process.steady_origin_ms = self.random.random_range(0..1_000_000);
         if process.open(start.clone(), self.scenario.options, self.time).is_err() {
             // Opening a real disk again salvages what the first attempt found damaged.

@@ -51,7 +51,7 @@ fn they_hold_for_more_seeds_beside_those() {
 fn they_hold_in_cells() {
     let seeds = |count| SEEDS_IN_CELLS.start..SEEDS_IN_CELLS.start + count;
     let total = run_all(Mode::Promises, seeds(12));
-    for what in ["operator: cells change", "deaths"] {
+    for what in ["operator: cells change", "deaths", "answers forwarded"] {
         assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
     }
     run_all(Mode::Forks, seeds(4));

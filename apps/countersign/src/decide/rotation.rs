@@ -73,7 +73,9 @@ pub fn with_key(member: &Member, key: PublicKey) -> Member {
 /// The members that stay, but cannot be reached until they restart with their new key or address.
 pub fn cut_off(was: &Charter, next: &Charter) -> Vec<ProcessId> {
     let differs = |id| {
-        was.member(id).zip(next.member(id)).is_some_and(|(a, b)| (a.key, &a.address) != (b.key, &b.address))
+        // A router moves to its new address as it runs.
+        let has_moved = |a: &Member, b: &Member| a.address != b.address && a.role != Role::Router;
+        was.member(id).zip(next.member(id)).is_some_and(|(a, b)| a.key != b.key || has_moved(a, b))
     };
     next.serving().map(|(id, _)| id).filter(|&id| differs(id)).collect()
 }

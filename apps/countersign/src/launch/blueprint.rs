@@ -11,6 +11,7 @@ use countersign_credentials::units::{parse_size, parse_time};
 use countersign_credentials::{
     CharterFile, create_disk_key, generate_key, random, require_disk_key, save_key, write_private,
 };
+use countersign_forwarding::LEAST_FORWARDERS;
 use countersign_gateway::users;
 use countersign_rules::bounds::MAX_SITES;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, ProcessId, Role, SecretKey};
@@ -24,6 +25,8 @@ pub const APPROVERS: usize = 4;
 pub const COORDINATORS: usize = 2;
 const OPERATORS: usize = 3;
 const OPERATORS_NEEDED: u8 = 2;
+/// Two of the usual size, each a fifth short.
+const LEAST_NODES_IN_CELLS: u16 = 24;
 const NODE_WEIGHT: u32 = 1;
 
 /// What is fixed when a cluster is made. Later changes need an amendment.
@@ -53,7 +56,7 @@ pub struct Blueprint {
     /// Routers
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=1_000))]
     pub routers: u16,
-    /// Nodes, and then approvers, listen from this port up
+    /// Nodes, then approvers, and then routers that forward listen from this port up
     #[arg(long, value_name = "PORT", default_value_t = 7000, value_parser = value_parser!(u16).range(1..))]
     pub base_port: u16,
     /// How long a node must be silent before it is declared dead
@@ -127,6 +130,13 @@ impl Blueprint {
             (Role::Coordinator, COORDINATORS),
             (Role::Router, self.routers.into()),
         ]
+    }
+
+    /// Whether members of this role get addresses. Routers do if they are enough to forward, and there may be cells.
+    pub fn listens(&self, role: Role) -> bool {
+        let may_have_cells = self.cell_size.is_some() || self.nodes >= LEAST_NODES_IN_CELLS;
+        let forwards = may_have_cells && usize::from(self.routers) >= LEAST_FORWARDERS;
+        matches!(role, Role::Node | Role::Approver) || (role == Role::Router && forwards)
     }
 
     /// Makes the keys, the users and the charter. The charter comes last, so a folder that has one is whole.

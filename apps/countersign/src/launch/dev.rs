@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use countersign_credentials::{CharterFile, Credentials, Manifest};
 use countersign_types::{Charter, Failure, Member, Role};
 
-use super::blueprint::{APPROVERS, Blueprint, Draft, port_above};
+use super::blueprint::{Blueprint, Draft, port_above};
 use super::demo;
 use super::probe::Probe;
 use super::supervisor::{Interrupted, Settings, Supervisor};
@@ -34,7 +34,7 @@ pub struct Args {
     demo: bool,
     #[command(flatten)]
     blueprint: Blueprint,
-    /// Feeders, which keep the change feed in DIR/feed. The first answers XREAD on the port after the approvers'
+    /// Feeders, which keep the change feed in DIR/feed. The first answers XREAD on the port after the charter's last
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=64))]
     feeders: u8,
     /// Leave backups and the feed's archive unencrypted
@@ -83,7 +83,13 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
     let (routers, memory) =
         (count(Role::Router), args.settings.memory_bytes(count(Role::Node), DEV_MEMORY_BYTES));
     for (member, listen) in members {
-        supervisor.add((member, charters.lineage.newest()), listen, memory, &Default::default(), routers)?;
+        supervisor.add(
+            (member, charters.lineage.newest()),
+            [listen, None],
+            memory,
+            &Default::default(),
+            routers,
+        )?;
     }
     super::adoption::adopt_young_nodes(folder, &charters)?;
     supervisor.start_all()?;
@@ -113,18 +119,21 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
 /// The charter fixes the addresses, so a clash must be found before it is made.
 fn drafts(blueprint: &Blueprint, router_port: u16, feeders: u8) -> Result<Vec<Draft>> {
     let (base, routers) = (usize::from(blueprint.base_port), usize::from(router_port));
-    let listeners = usize::from(blueprint.nodes) + APPROVERS + usize::from(feeders > 0);
+    let listeners =
+        blueprint.roles().iter().filter(|(role, _)| blueprint.listens(*role)).map(|it| it.1).sum::<usize>()
+            + usize::from(feeders > 0);
     ensure!(
         routers >= base + listeners || routers + usize::from(blueprint.routers) <= base,
-        "nodes and approvers take {listeners} ports from --base-port {base} up, which overlap the routers' \
+        "the cluster's own links take {listeners} ports from --base-port {base} up, which overlap the routers' \
          from --port {routers} up; move one of them"
     );
-    let mut drafts = Vec::new();
+    let (mut drafts, mut taken) = (Vec::new(), 0);
     for (role, count) in blueprint.roles() {
         for index in 0..count {
             let mut draft = Draft::new(role, index, index % usize::from(blueprint.racks), blueprint.sites);
-            if matches!(role, Role::Node | Role::Approver) {
-                draft.address = free_address(blueprint.base_port, drafts.len(), "--base-port")?.to_string();
+            if blueprint.listens(role) {
+                draft.address = free_address(blueprint.base_port, taken, "--base-port")?.to_string();
+                taken += 1;
             }
             drafts.push(draft);
         }

@@ -44,6 +44,8 @@ pub struct Placement {
     pub host: String,
     /// If left out, the role's own default.
     pub listen: Option<SocketAddr>,
+    /// The same, for a router that forwards.
+    pub forward_listen: Option<SocketAddr>,
 }
 
 impl Hosts {
@@ -72,14 +74,14 @@ pub fn run(args: Args) -> Result<()> {
     let role_of = |name: &str| charter.by_name(name).and_then(|id| charter.role(id));
     let count = |role| share.iter().filter(|it| role_of(&it.name) == Some(role)).count();
     let (routers, memory) = (count(Role::Router), args.settings.memory_bytes(count(Role::Node), usize::MAX));
-    for Placement { name, listen, .. } in &share {
+    for Placement { name, listen, forward_listen, .. } in &share {
         let member = charter.by_name(name).and_then(|id| charter.member(id));
         let member = member
             .filter(|member| !matches!(member.role, Role::Observer | Role::Reader))
             .with_context(|| {
                 format!("{} names {name:?}, which is not a serving process of the charter", path.display())
             })?;
-        supervisor.add((member, charter), *listen, memory, &args.tls, routers)?;
+        supervisor.add((member, charter), [*listen, *forward_listen], memory, &args.tls, routers)?;
     }
     supervisor.start_all()?;
     say(format_args!(

@@ -81,7 +81,7 @@ impl Supervisor {
     pub fn add(
         &mut self,
         (member, charter): (&Member, &Charter),
-        listen: Option<SocketAddr>,
+        [listen, forward_listen]: [Option<SocketAddr>; 2],
         memory_bytes: usize,
         tls: &TlsArgs,
         routers: usize,
@@ -115,6 +115,11 @@ impl Supervisor {
             argv.extend([flag.to_owned(), text(&path)?]);
         }
         argv.extend(listen.into_iter().flat_map(|address| ["--listen".to_owned(), address.to_string()]));
+        argv.extend(
+            forward_listen
+                .into_iter()
+                .flat_map(|address| ["--forward-listen".to_owned(), address.to_string()]),
+        );
         if role == Role::Node {
             argv.extend(["--memory".to_owned(), memory_bytes.to_string()]);
         } else if role == Role::Router && routers > 1 {

@@ -49,19 +49,24 @@ pub fn run(args: Args) -> Result<()> {
         for index in 0..count {
             let (host, rack) = args.place(role, index);
             let mut draft = Draft::new(role, index, rack, args.blueprint.sites);
-            let listen = match role {
-                Role::Node | Role::Approver => {
-                    let port = next_port(host, args.blueprint.base_port, "--base-port")?;
-                    draft.address = format!("{host}:{port}");
-                    // A machine often resolves its own name to a loopback address, which no other can reach.
-                    Some(SocketAddr::new(host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port))
-                }
-                Role::Router => {
-                    Some(SocketAddr::new(args.router_address, next_port(host, args.port, "--port")?))
-                }
-                Role::Coordinator | Role::Observer | Role::Reader => None,
+            let mut listen = None;
+            if args.blueprint.listens(role) {
+                let port = next_port(host, args.blueprint.base_port, "--base-port")?;
+                draft.address = format!("{host}:{port}");
+                // A machine often resolves its own name to a loopback address, which no other can reach.
+                listen = Some(SocketAddr::new(host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port));
+            }
+            let forward_listen = match role {
+                Role::Router => listen
+                    .replace(SocketAddr::new(args.router_address, next_port(host, args.port, "--port")?)),
+                _ => None,
             };
-            hosts.process.push(Placement { name: draft.name.clone(), host: host.to_owned(), listen });
+            hosts.process.push(Placement {
+                name: draft.name.clone(),
+                host: host.to_owned(),
+                listen,
+                forward_listen,
+            });
             drafts.push(draft);
         }
     }

@@ -5,6 +5,7 @@ mod access;
 pub mod approver;
 mod cores;
 pub mod feeder;
+mod forwarder;
 mod log;
 pub mod machine;
 mod memory;
@@ -30,7 +31,7 @@ use countersign_disk::{DirFiles, Disk};
 use countersign_net::{Network, now};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Backoff;
-use countersign_types::{Member, Outbox, Role};
+use countersign_types::{Charter, Identity, Member, Outbox, Role};
 use tracing::level_filters::LevelFilter;
 
 use self::log::Log;
@@ -113,18 +114,26 @@ impl ListenerArgs {
             Some(address) => vec![address],
             None => resolve_patiently(&own_entry(start).address, stop.clone())?,
         };
-        let mut outcome = Err(anyhow!("it has no address"));
-        for address in addresses {
-            let network = Network::new(start.identity.clone(), start.charter.clone(), Some(address));
-            // A name may also stand for addresses of other hosts, or of a kind that this one lacks.
-            let is_elsewhere = network.as_ref().is_err_and(|error| error.kind() != ErrorKind::AddrInUse);
-            outcome = network.with_context(|| format!("cannot listen on {address}"));
-            if !is_elsewhere {
-                break;
-            }
-        }
-        outcome
+        listening_network(&start.identity, &start.charter, addresses)
     }
+}
+
+fn listening_network(
+    identity: &Identity,
+    charter: &Arc<Charter>,
+    addresses: Vec<SocketAddr>,
+) -> Result<Network> {
+    let mut outcome = Err(anyhow!("it has no address"));
+    for address in addresses {
+        let network = Network::new(identity.clone(), charter.clone(), Some(address));
+        // A name may also stand for addresses of other hosts, or of a kind that this one lacks.
+        let is_elsewhere = network.as_ref().is_err_and(|error| error.kind() != ErrorKind::AddrInUse);
+        outcome = network.with_context(|| format!("cannot listen on {address}"));
+        if !is_elsewhere {
+            break;
+        }
+    }
+    outcome
 }
 
 fn open_files(disk: &Disk, stop: &StopWatcher) -> Result<Box<dyn Files + Send>> {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use countersign_forwarding::{Reception, deliver};
 use countersign_net::{Network, Refusal, now};
 use countersign_node::Node;
 use countersign_rules::Map;
@@ -49,16 +50,18 @@ fn has_left(&Shape { range, version, ref span, .. }: &Shape, map: &Map) -> bool 
 }
 
 /// Keeps routers from a node that may have been retired. Two such nodes can still be a majority of a range that has been
-/// rebuilt, and a router that has missed that too would believe them.
+/// rebuilt, and a router that has missed that too would believe them. So it also opens the envelopes in which routers' messages come.
 pub struct Gate {
     pub node: Node,
+    reception: Reception,
     is_disowned: bool,
     pause: Pause,
 }
 
 impl Gate {
     pub fn new(node: Node) -> Self {
-        Self { node, is_disowned: false, pause: Pause::new(now().steady_ms) }
+        let reception = Reception::new(node.chain().identity().clone());
+        Self { node, reception, is_disowned: false, pause: Pause::new(now().steady_ms) }
     }
 
     /// An approver that has never heard of the key may only be behind, and any one may lie.
@@ -88,7 +91,11 @@ impl Machine for Gate {
             }
             _ => {}
         }
-        self.node.handle_message(now, from, message, out);
+        let Message::Forward(message) = message else {
+            return self.node.handle_message(now, from, message, out);
+        };
+        let arrivals = self.reception.open(now, from, message, self.node.charter());
+        deliver(arrivals, now, &mut self.node, out);
     }
 
     fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
@@ -97,15 +104,19 @@ impl Machine for Gate {
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
         self.node.handle_link_down(now, peer, out);
+        let arrivals = self.reception.handle_link_down(peer);
+        deliver(arrivals, now, &mut self.node, out);
     }
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         self.is_in_doubt();
+        let arrivals = self.reception.handle_tick(now);
+        deliver(arrivals, now, &mut self.node, out);
         self.node.handle_tick(now, out);
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
-        self.node.flush(now, out)
+        self.node.flush(now, out).inspect(|()| self.reception.wrap(self.node.charter(), out))
     }
 
     fn charter(&self) -> &Arc<Charter> {

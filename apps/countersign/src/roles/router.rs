@@ -15,7 +15,7 @@ use signal_hook::consts::SIGHUP;
 use super::log::Log;
 use super::readiness::{Readiness, STOPPING};
 use super::stop::SignalFlag;
-use super::{ProcessArgs, dialling_network, open_files};
+use super::{ProcessArgs, dialling_network, forwarder, open_files};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -24,6 +24,9 @@ pub struct Args {
     /// Where to serve clients. Anything but a loopback address needs TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:6380")]
     pub listen: SocketAddr,
+    /// Where to accept other routers' links, if the charter gives it an address [default: that address]
+    #[arg(long, value_name = "IP:PORT")]
+    pub forward_listen: Option<SocketAddr>,
     /// The users who may log in. SIGHUP reads it again
     #[arg(long, value_name = "FILE")]
     pub users: PathBuf,
@@ -65,11 +68,14 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let (start, disk) = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
     let mut own_charter = super::OwnCharter::keep(&args.process.folder, &start)?;
+    let mut forwarder =
+        forwarder::Handle::spawn(start.identity.clone(), start.charter.clone(), args.forward_listen)?;
     let mut gateway = Gateway::bind(config, network, Router::open(start, open_files(&disk, &stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
     super::cores::watch()?;
     while stop.requested().is_none() {
         gateway.turn()?;
+        forwarder.follow(gateway.router().log().charter());
         if reload_wanted.take() {
             reload(args, &mut gateway);
         }

@@ -128,7 +128,10 @@ pub fn run(
         Part::Operator => None,
     };
     let listens = matches!(role, Some(Role::Node | Role::Approver));
-    ensure!(listens || address.is_none(), "only nodes and approvers are dialled; leave out --address");
+    ensure!(
+        listens || role == Some(Role::Router) || address.is_none(),
+        "only nodes, approvers and routers are dialled; leave out --address"
+    );
     ensure!(role == Some(Role::Node) || weight.is_none(), "only nodes hold copies; leave out --weight");
     ensure!(role == Some(Role::Router) || !may_purge, "only routers purge; leave out --may-purge");
     ensure!(role.is_some() || rack.is_none(), "an operator is in no rack; leave out --rack");

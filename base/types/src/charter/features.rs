@@ -33,6 +33,9 @@ pub enum Feature {
     /// A router's threads share their links, whose frames then say which thread a message is from or for.
     SharedLinks,
 
+    /// Routers reach cells through the routers that have addresses.
+    Forwarders,
+
     /// A merge draws a new window whenever the upper range can pay for one.
     MergesDraw,
 

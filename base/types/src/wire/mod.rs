@@ -5,6 +5,7 @@ pub mod client;
 mod compressed;
 pub mod control;
 pub mod feed;
+pub mod forward;
 pub mod health;
 pub mod history;
 pub mod image;
@@ -72,6 +73,7 @@ messages! {
     Control(control::ControlMessage),
     Transaction(transactions::TransactionMessage),
     Feed(feed::FeedMessage),
+    Forward(forward::ForwardMessage),
 }
 
 impl Message {
@@ -81,9 +83,11 @@ impl Message {
             Message::Replica(message) => message.lane(),
             Message::Chain(message) => message.lane(),
             Message::Feed(feed::FeedMessage::Rows { .. } | feed::FeedMessage::Sent { .. }) => Lane::Bulk,
-            Message::Client(_) | Message::Control(_) | Message::Transaction(_) | Message::Feed(_) => {
-                Lane::Normal
-            }
+            Message::Client(_)
+            | Message::Control(_)
+            | Message::Transaction(_)
+            | Message::Feed(_)
+            | Message::Forward(_) => Lane::Normal,
         }
     }
 }

@@ -7,6 +7,7 @@ use super::chain::ChainMessage as Chain;
 use super::client::ClientMessage as Client;
 use super::control::ControlMessage as Control;
 use super::feed::FeedMessage as Feed;
+use super::forward::ForwardMessage as Forward;
 use super::health::HealthMessage as Health;
 use super::replica::ReplicaMessage as Replica;
 use super::transactions::TransactionMessage as Transaction;
@@ -48,6 +49,8 @@ const BLOCK: Size = Size { bytes: 1152 << 10, memory_bytes: 256 << 10 };
 const LONG: Size = Size { bytes: 4224 << 10, memory_bytes: 8 << 20 };
 /// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
 const BATCH: Size = Size { bytes: 20 << 20, memory_bytes: 0 };
+/// Envelopes, which end in one with a full batch.
+const ENVELOPES: Size = Size { bytes: BATCH.bytes + (1 << 20), ..BATCH };
 /// A page of the feed, which ends in the largest entry's records, with a list of the node's ranges. Its last key is decoded at once.
 const PAGE: Size = Size { bytes: MAX_MESSAGE_BYTES, ..SMALL };
 /// The largest settlement.
@@ -187,6 +190,12 @@ kinds! {
     Health::AskKeyCount:  &[Router]   => APPROVER,    SMALL;
     Health::Unanswering:  &[Router]   => NODE,        SMALL;
     Health::Held:         APPROVER    => NODE,        SMALL;
+
+    Forward::Pass:        DATA_PATH   => &[Router],   ENVELOPES;
+    Forward::Passed:      &[Router]   => DATA_PATH,   ENVELOPES;
+    Forward::Hangup:      &[Router]   => DATA_PATH,   SMALL;
+    Forward::Probe:       &[Router]   => &[Router],   SMALL;
+    Forward::Echo:        &[Router]   => &[Router],   SMALL;
 }
 
 impl MessageKind {

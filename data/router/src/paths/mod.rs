@@ -1,5 +1,6 @@
-//! Where a request goes: which node leads its range, whether that is up, and whether it has room.
+//! Where a request goes: which node leads its range, the way there, whether it is up, and whether it has room.
 
+mod forwarding;
 pub mod leaders;
 pub mod link;
 mod overload;

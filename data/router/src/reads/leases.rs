@@ -103,6 +103,15 @@ impl Leases {
         }
     }
 
+    /// Repeats a request that is unanswered, and may have been lost.
+    pub fn ask_again(&mut self, node: ProcessId, now_ms: Millis) {
+        let held = &mut self.held[usize::from(node.0)];
+        if held.asked_until_ms > now_ms.max(held.asked_ms + LEASE_MS) || !held.waiting.is_empty() {
+            held.asked_until_ms = now_ms + LEASE_MS;
+            self.due.push(node);
+        }
+    }
+
     pub fn note_closed_link(&mut self, node: ProcessId) {
         self.held[usize::from(node.0)].has_hung_up = true;
     }

@@ -29,7 +29,10 @@ use crate::{LinkError, Refusal, Stream};
 impl Links {
     /// Makes a link to hold messages for `to`, if it can be dialled.
     pub(super) fn plan_dial(&mut self, to: Peer) -> Option<Slot> {
-        let role = self.charter.role(to.id).filter(|&role| to.guest == 0 && greeting::listens(role))?;
+        let is_forwarder = || self.charter.member(to.id).is_some_and(|member| !member.address.is_empty());
+        let may_dial =
+            |role| greeting::listens(role) || ([role, self.role] == [Role::Router; 2] && is_forwarder());
+        let role = self.charter.role(to.id).filter(|&role| to.guest == 0 && may_dial(role))?;
         let due = self.retries.get(&to).map_or(0, |retry| retry.until);
         let slot = self.table.insert(Link::new(Stage::Waiting, due));
         self.route(to, role, slot);

@@ -23,10 +23,11 @@ pub(crate) struct Spaced {
 }
 
 impl Spaced {
-    /// The whole cluster's writes wait while a snapshot's moment is fixed, so those messages do not.
+    /// The whole cluster's writes wait while a snapshot's moment is fixed, so those messages do not. Nor do envelopes,
+    /// whose links are few and busy however many idle ones the router has.
     #[inline]
     pub fn note_queued(&mut self, message: &Message) {
-        if matches!(message, Message::Client(ClientMessage::CutRequest(..))) {
+        if matches!(message, Message::Client(ClientMessage::CutRequest(..)) | Message::Forward(_)) {
             self.written_ms = 0;
         }
     }

@@ -12,6 +12,7 @@ mod costs;
 mod dropped;
 mod each_fault;
 mod floods;
+mod forwarders;
 mod images;
 mod memory;
 mod merges;

@@ -59,7 +59,10 @@ pub fn check_addresses(was: Option<&Charter>, next: &Charter) -> Result<()> {
     let all = listeners(next);
     for member @ Member { name, address, .. } in changed(was, next, |member| &member.address) {
         if !listens(member) {
-            ensure!(address.is_empty(), "only nodes and approvers are dialled; give {name} no address");
+            ensure!(
+                address.is_empty(),
+                "only nodes, approvers and routers are dialled; give {name} no address"
+            );
             continue;
         }
         check_address(name, address)?;
@@ -98,6 +101,7 @@ pub fn find(was: Option<&Charter>, next: &Charter) -> Vec<Slip> {
 
 fn listens(member: &Member) -> bool {
     matches!(member.role, Role::Node | Role::Approver)
+        || (member.role == Role::Router && !member.address.is_empty())
 }
 
 /// Each host's members, with their ports.

@@ -1,8 +1,9 @@
 //! Which processes a roll restarts together, and in what order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use countersign_forwarding::{LEAST_FORWARDERS, deal};
 use countersign_types::{Charter, ProcessId, Role};
 
 use crate::upkeep::selection;
@@ -25,7 +26,7 @@ pub struct Step {
 }
 
 /// Nodes go first. A rack's go together, unless some range has two copies in one rack. Each later step has one approver, one
-/// coordinator, one feeder and a share of the routers, as far as any are left.
+/// coordinator, one feeder and a share of the routers, as far as any are left. No step has both of a cell's forwarders.
 pub fn plan(charter: &Charter, chosen: &[ProcessId], by_rack: bool) -> Result<Vec<Step>> {
     let with_role = |role| Vec::from_iter(charter.with_role(role).filter(|id| chosen.contains(id)));
     let named = |processes: Vec<ProcessId>| Step {
@@ -41,6 +42,8 @@ pub fn plan(charter: &Charter, chosen: &[ProcessId], by_rack: bool) -> Result<Ve
         }
     }
 
+    let pairs = charter.with_role(Role::Router).flat_map(|origin| deal(charter, origin, LEAST_FORWARDERS));
+    let pairs = BTreeSet::from_iter(pairs.map(|pair| [pair[0].min(pair[1]), pair[0].max(pair[1])]));
     let mut later = BTreeMap::<usize, Vec<_>>::new();
     for role in OTHERS {
         let group = |id| charter.site(id).filter(|_| role == Role::Router);
@@ -55,9 +58,15 @@ pub fn plan(charter: &Charter, chosen: &[ProcessId], by_rack: bool) -> Result<Ve
             let alike = charter.with_role(role).filter(|&other| group(other) == group(id)).count();
             let together = if role == Role::Router { alike.div_ceil(ROUTER_SHARE) } else { 1 };
             // Sites take turns where each has only one, since that may be all the routers.
-            let before = taken.entry(group(id).filter(|_| alike > 1)).or_default();
-            later.entry(*before / together).or_default().push(id);
-            *before += 1;
+            let turns = group(id).filter(|_| alike > 1);
+            let has_room = |step: &usize| {
+                let others = later.get(step).into_iter().flatten();
+                taken.get(&(turns, *step)).is_none_or(|&count| count < together)
+                    && others.copied().all(|other| !pairs.contains(&[id.min(other), id.max(other)]))
+            };
+            let step = (0..).find(has_room).expect("an empty step has room");
+            later.entry(step).or_default().push(id);
+            *taken.entry((turns, step)).or_default() += 1;
         }
     }
     Ok(steps.into_iter().chain(later.into_values().map(named)).collect())
@@ -96,6 +105,24 @@ mod tests {
         assert_eq!(sizes(charter, true, Role::Router)[29..], [0, 15, 15, 15, 15]);
         assert_eq!(sizes(charter, true, Role::Approver)[29..], [0, 1, 1, 1, 1]);
         assert_eq!(sizes(charter, true, Role::Coordinator).iter().max(), Some(&1));
+    }
+
+    #[test]
+    fn no_step_takes_both_of_a_cells_forwarders() {
+        for (nodes, routers) in [(30, 4), (90, 12), (450, 30), (450, 60), (450, 8)] {
+            let mut charter = with_routers(nodes, 30, routers);
+            charter.members.iter_mut().for_each(|it| it.address = format!("{}:1", it.name));
+            charter.deal_cells(15);
+            let pairs = deal(&charter, charter.by_name("r0").unwrap(), LEAST_FORWARDERS);
+            let steps = plan(&charter, &Vec::from_iter(charter.with_role(Role::Router)), true).unwrap();
+            assert!(!pairs.is_empty() && steps.len() <= 5, "{steps:?}");
+            for Step { processes, .. } in steps {
+                assert!(
+                    pairs.iter().all(|pair| !pair.iter().all(|id| processes.contains(id))),
+                    "{processes:?}"
+                );
+            }
+        }
     }
 
     #[test]
