@@ -1,9 +1,11 @@
 //! Measures what a message and a deposit cost an approver's desk, on real sockets and a real log.
 //!
-//! `cargo run --release -p countersign-approver --example deposits`
+//! `cargo run --release -p countersign-approver --example deposits [cells]`
 //!
 //! 300 nodes have lost a site of 150. Each sends its next message when it has the receipts for the last, so the desk is as busy
-//! as three threads can keep it. Each deposit has a parcel to itself, which is the worst case. The log is in `TMPDIR`.
+//! as six threads can keep it. The log is in `TMPDIR`.
+//!
+//! Without cells a node shares ranges with all 150, and each deposit has a parcel to itself. In cells it shares them with ten.
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use countersign_disk::{DirFiles, Disk};
 use countersign_net::{Network, now};
 use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::wire::health::{DiskMark, HealthMessage};
-use countersign_types::wire::history::{Deposit, Parcel};
+use countersign_types::wire::history::{Deposit, PARCEL_DEPOSITS, Parcel};
 use countersign_types::wire::raft::{Link, Position};
 use countersign_types::{
     Charter, CopyId, Hash, Identity, Machine, Message, Now, Outbox, Peer, ProcessId, RangeId, Signed,
@@ -27,11 +29,12 @@ const NODES: u16 = 450;
 const SURVIVORS: u16 = 300;
 const COPIES: u64 = 1_200;
 const APPROVER: ProcessId = ProcessId(NODES);
-const LOAD_THREADS: usize = 3;
-const TRIAL: Duration = Duration::from_secs(4);
+const LOAD_THREADS: usize = 6;
+const TRIAL: Duration = Duration::from_secs(3);
 
 /// For each message, or 0 to end.
 static DEPOSITS: AtomicUsize = AtomicUsize::new(1);
+static PEERS: AtomicUsize = AtomicUsize::new(0);
 static MESSAGES: AtomicU64 = AtomicU64::new(0);
 
 struct Depositor {
@@ -49,16 +52,21 @@ impl Depositor {
         Self { charter, parcel, mark: identity.sign(DiskMark::default()), awaited: 0, sent_ms: 0 }
     }
 
-    fn next_parcel(&mut self) -> Signed<Parcel> {
+    fn add_deposit(&mut self, parcels: &mut Vec<Signed<Parcel>>) {
         self.parcel.value.id.1 += 1;
-        let (mut parcel, index) = (self.parcel.clone(), self.parcel.value.id.1);
+        let (index, peers) = (self.parcel.value.id.1, PEERS.load(Relaxed));
         let number = (index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % COPIES;
-        let range = RangeId((u64::from(parcel.signer.0) / 2 * COPIES + number) as _);
+        let range = RangeId((u64::from(self.parcel.signer.0) / 2 * COPIES + number) as _);
         let link = Link { at: Position { term: 1, index }, hash: Hash([7; 32]) };
         let (from, to) = (CopyId::default(), CopyId::default());
-        parcel.value.peer = ProcessId(SURVIVORS + number as u16 % (NODES - SURVIVORS));
+        let peer = ProcessId(SURVIVORS + number as u16 % peers as u16);
+        let has_room = |it: &Parcel| peers <= 10 && it.peer == peer && it.deposits.len() < PARCEL_DEPOSITS;
+        let parcel = match parcels.iter().position(|it| has_room(&it.value)) {
+            Some(place) => &mut parcels[place],
+            None => parcels.push_mut(self.parcel.clone()),
+        };
+        parcel.value.peer = peer;
         parcel.value.deposits.push(Deposit { range, from, to, term: 1, passed: link, link });
-        parcel
     }
 }
 
@@ -73,9 +81,10 @@ impl Machine for Depositor {
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         if self.awaited == 0 || now.steady_ms > self.sent_ms + 2_000 {
-            (self.awaited, self.sent_ms) = (DEPOSITS.load(Relaxed), now.steady_ms);
+            let mut parcels = Vec::new();
+            (0..DEPOSITS.load(Relaxed)).for_each(|_| self.add_deposit(&mut parcels));
+            (self.awaited, self.sent_ms) = (parcels.len(), now.steady_ms);
             self.mark.value.synced += 1;
-            let parcels = (0..self.awaited).map(|_| self.next_parcel()).collect();
             out.send(APPROVER, HealthMessage::Deposit(parcels, Some(self.mark.clone().into())));
         }
     }
@@ -96,6 +105,7 @@ fn cpu_us(name: &str) -> f64 {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
+    PEERS.store(if std::env::args().any(|it| it == "cells") { 10 } else { 150 }, Relaxed);
     let mut genesis = testbed::genesis(NODES.into(), 30, 1);
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     // Only the approver is dialled, but any other member's name would be looked up.
@@ -132,7 +142,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "deposits in each | messages/s | deposits/s | µs a message: desk, log | desk busy | longest turn, ms"
     );
     // The first fills the depot.
-    for deposits in [64, 1, 4, 16, 64] {
+    for deposits in [64, 1, 4, 16, 32, 64] {
         DEPOSITS.store(deposits, Relaxed);
         let (began, before) = (Instant::now(), (MESSAGES.load(Relaxed), cpu_us("deposits"), cpu_us("wal")));
         let mut longest_ms = 0;
