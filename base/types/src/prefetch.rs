@@ -24,9 +24,9 @@ pub fn value<T: ?Sized>(value: &T) {
 
 /// The first `bytes` of a buffer's spare room.
 #[inline(always)]
-pub fn spare(buffer: &Vec<u8>, bytes: usize) {
+pub fn spare<T>(buffer: &Vec<T>, bytes: usize) {
     if buffer.len() < buffer.capacity() {
-        lines(buffer.as_ptr_range().end, bytes);
+        lines(buffer.as_ptr_range().end.cast(), bytes);
     }
 }
 

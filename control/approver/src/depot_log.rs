@@ -23,7 +23,7 @@ pub const PARCELS_FILE: &str = "parcels";
 enum Record<P = Signed<Parcel>> {
     Shelved(u64, P),
     /// Parcels that later ones have outdated need no mention.
-    Removed(Vec<u64>),
+    Removed(ProcessId, Vec<u64>),
     Mark(ProcessId, Signed<DiskMark>),
 }
 
@@ -45,6 +45,7 @@ enum Round {
 
 pub struct DepotLog {
     wal: Box<dyn Wal>,
+    encoded: Vec<u8>,
     /// `None` while it logs nothing.
     round: Option<Round>,
     /// Each node's greatest in the log.
@@ -61,7 +62,7 @@ impl DepotLog {
         let (start, mut marks) = (read_saved(files, START_FILE).unwrap_or(0), Marks::new());
         let is_intact = wal.replay(start, &mut |record| match codec::decode(record) {
             Ok(Record::Shelved(number, parcel)) => depot.shelve(number, parcel),
-            Ok(Record::Removed(numbers)) => numbers.into_iter().for_each(|number| depot.remove(number)),
+            Ok(Record::Removed(node, numbers)) => _ = depot.remove(node, numbers),
             Ok(Record::Mark(node, mark)) => _ = marks.insert(node, mark),
             Err(error) => tracing::warn!(%error, "ignoring a record of the depot"),
         })?;
@@ -71,8 +72,19 @@ impl DepotLog {
         wal.release(start);
         let saved: Vec<_> = read_saved(files, PARCELS_FILE).unwrap_or_default();
         let has_parcels_file = !saved.is_empty();
-        saved.into_iter().for_each(|parcel| _ = depot.take(parcel));
-        let mut log = Self { wal, round: None, marks, has_parcels_file, is_changed: false, save_at_ms: 0 };
+        for parcel in saved {
+            let number = depot.next_number();
+            depot.shelve(number, parcel);
+        }
+        let mut log = Self {
+            wal,
+            encoded: Vec::new(),
+            round: None,
+            marks,
+            has_parcels_file,
+            is_changed: false,
+            save_at_ms: 0,
+        };
         // This also leaves nothing under an older disk key.
         if log.wal.end() > 0 {
             log.switch_on(depot);
@@ -88,16 +100,21 @@ impl DepotLog {
     }
 
     fn log_again(&mut self, began: Lsn, from: Pair, most: usize, depot: &Depot) -> Round {
-        let log = |number, parcel| _ = self.wal.append(&codec::encode(&Record::Shelved(number, parcel)));
-        match depot.walk(from, most, log) {
+        match depot.walk(from, most, |number, parcel| self.write(&Record::Shelved(number, parcel))) {
             Some(next) => Round::Logging { began, next },
             None => Round::Syncing { began, ended: self.wal.end() },
         }
     }
 
+    fn write(&mut self, record: &Record<&Signed<Parcel>>) {
+        self.encoded.clear();
+        codec::encode_into(record, &mut self.encoded);
+        self.wal.append(&self.encoded);
+    }
+
     fn append(&mut self, record: &Record<&Signed<Parcel>>) {
         match self.round {
-            Some(_) => _ = self.wal.append(&codec::encode(record)),
+            Some(_) => self.write(record),
             None => self.is_changed = true,
         }
     }
@@ -106,9 +123,9 @@ impl DepotLog {
         self.append(&Record::Shelved(number, parcel));
     }
 
-    pub fn note_removed(&mut self, numbers: Vec<u64>) {
+    pub fn note_removed(&mut self, node: ProcessId, numbers: Vec<u64>) {
         if !numbers.is_empty() {
-            self.append(&Record::Removed(numbers));
+            self.append(&Record::Removed(node, numbers));
         }
     }
 

@@ -18,7 +18,7 @@ use crate::claims::Register;
 use crate::depot::{Depot, FIRST_PAIR, Pair};
 use crate::depot_log::DepotLog;
 use crate::limits::*;
-use crate::post::{Errand, Marks, News, Terms};
+use crate::post::{Errand, Label, Marks, News, Terms};
 use crate::quota::Quota;
 use crate::receipts::Receipts;
 
@@ -87,8 +87,8 @@ impl Desk {
             }
             News::LongGrantsMarked => self.claims.note_marked(),
             News::Trimmed(start) => self.log.note_trimmed(start),
-            News::Void(numbers) => {
-                self.remove(numbers);
+            News::Void(labels) => {
+                self.remove_void(&labels);
                 self.sweep_at_ms = Some(now.steady_ms + self.sweep_from.map_or(SWEEP_MS, |_| 0));
             }
         }
@@ -111,9 +111,7 @@ impl Desk {
                     }
                 }
                 self.depot.prefetch(&parcels);
-                for parcel in parcels.into_iter().take(MESSAGE_DEPOSITS).filter(|it| it.signer == from.id) {
-                    self.take(now_ms, from, parcel);
-                }
+                self.take(now_ms, from, parcels);
             }
             HealthMessage::AskUncollected => {
                 let peers = charter.with_role(Role::Node).filter(|&peer| self.depot.holds(from.id, peer));
@@ -121,8 +119,7 @@ impl Desk {
             }
             HealthMessage::Collected(mut numbers) => {
                 numbers.truncate(MESSAGE_DEPOSITS);
-                numbers.retain(|&number| self.depot.is_for(number, from.id));
-                self.remove(numbers);
+                self.remove(from.id, numbers);
                 self.claims.untold.insert(from.id);
                 out.send_any(from, self.depot.offer(from.id));
             }
@@ -130,23 +127,31 @@ impl Desk {
         }
     }
 
-    fn take(&mut self, now_ms: Millis, from: Peer, parcel: Signed<Parcel>) {
-        let Parcel { peer, id, .. } = parcel.value;
-        if self.terms.newest.member(peer).is_some()
-            && !self.claims.has_granted(peer, from.id, now_ms)
-            && self.depot.admits(&parcel, self.terms.copies.get(&from.id).copied().unwrap_or(0))
-        {
-            if let Some((number, parcel)) = self.depot.take(parcel) {
-                self.log.note_shelved(number, parcel);
+    fn take(&mut self, now_ms: Millis, from: Peer, parcels: Vec<Signed<Parcel>>) {
+        let (copies, mut ids) = (self.terms.copies.get(&from.id).copied().unwrap_or(0), Vec::new());
+        for parcel in parcels.into_iter().take(MESSAGE_DEPOSITS).filter(|it| it.signer == from.id) {
+            let Parcel { peer, id, .. } = parcel.value;
+            if self.terms.newest.member(peer).is_some()
+                && !self.claims.has_granted(peer, from.id, now_ms)
+                && self.depot.admits(&parcel, copies)
+            {
+                let number = self.depot.next_number();
+                self.log.note_shelved(number, &parcel);
+                self.depot.shelve(number, parcel);
+                ids.push(id);
             }
-            // One that says nothing new waits too, for those that say as much.
-            self.receipts.add(self.log.end(), from, id, now_ms);
         }
+        self.receipts.add(self.log.end(), from, ids, now_ms);
     }
 
-    fn remove(&mut self, numbers: Vec<u64>) {
-        numbers.iter().for_each(|&number| self.depot.remove(number));
-        self.log.note_removed(numbers);
+    fn remove(&mut self, node: ProcessId, numbers: Vec<u64>) {
+        self.log.note_removed(node, self.depot.remove(node, numbers));
+    }
+
+    fn remove_void(&mut self, labels: &[Label]) {
+        for labels in labels.chunk_by(|a, b| a.0 == b.0) {
+            self.remove(labels[0].0, labels.iter().map(|it| it.1).collect());
+        }
     }
 
     /// Drops what no one needs: the word of a node that operators have given up, and that for copies which have been removed.
@@ -155,12 +160,12 @@ impl Desk {
         let from = self.sweep_from.unwrap_or(FIRST_PAIR);
         self.sweep_from = self.depot.walk(from, WALKED_DEPOSITS, |number, Signed { signer, value, .. }| {
             if charter.has_given_up(*signer) || charter.has_given_up(value.peer) {
-                void.push(number);
+                void.push((value.peer, number));
             } else {
-                copies.extend(value.deposits.iter().map(|it| (number, it.range, it.to)));
+                copies.extend(value.deposits.iter().map(|it| ((value.peer, number), it.range, it.to)));
             }
         });
-        self.remove(void);
+        self.remove_void(&void);
         if copies.is_empty() {
             self.sweep_at_ms = Some(now_ms + SWEEP_MS);
         } else {

@@ -156,7 +156,6 @@ pub const RESEND_MS: Millis = 1_000;
 /// A receipt that waits this long for its sync is preceded by word that the parcel is held.
 pub const SLOW_RECEIPT_MS: Millis = 4;
 /// Over a second's worth of a lost site's deposits.
-pub const MAX_UNSYNCED_PARCELS: usize = 1 << 20;
 pub const MAX_UNSYNCED_BYTES: u64 = 128 << 20;
 /// The log grows to this, and twice what the depot holds.
 pub const DEPOT_LOG_BYTES: u64 = 4 << 20;

@@ -10,6 +10,9 @@ use countersign_types::{Charter, CopyId, LinkEvent, Message, Peer, ProcessId, Ra
 
 pub type Marks = BTreeMap<ProcessId, Signed<DiskMark>>;
 
+/// A parcel's recipient and its number.
+pub type Label = (ProcessId, u64);
+
 /// From the desk. Those of one [`Errand::sender`] must stay in order.
 pub enum Errand {
     Message(Peer, Message),
@@ -24,7 +27,7 @@ pub enum Errand {
     Trim(Lsn, Marks),
     SaveParcels(Vec<u8>),
     /// Which of these parcels are only for copies that have been removed? Each has a row for each deposit.
-    FindVoid(Vec<(u64, RangeId, CopyId)>),
+    FindVoid(Vec<(Label, RangeId, CopyId)>),
 }
 
 impl Errand {
@@ -43,7 +46,7 @@ pub enum News {
     Terms(Terms),
     LongGrantsMarked,
     Trimmed(Lsn),
-    Void(Vec<u64>),
+    Void(Vec<Label>),
 }
 
 /// All that the desk knows of the command log.

@@ -10,13 +10,13 @@ use countersign_types::wire::health::{HealthMessage, MESSAGE_DEPOSITS};
 use countersign_types::wire::history::ParcelId;
 use countersign_types::{Millis, Outbox, Peer};
 
-use crate::limits::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_PARCELS, SLOW_RECEIPT_MS};
+use crate::limits::{MAX_UNSYNCED_BYTES, SLOW_RECEIPT_MS};
 
 struct Waiting {
     logged_at: Lsn,
     since_ms: Millis,
     node: Peer,
-    id: ParcelId,
+    ids: Vec<ParcelId>,
 }
 
 #[derive(Default)]
@@ -32,11 +32,11 @@ pub struct Receipts {
 impl Receipts {
     /// An approver whose disk hangs takes no more at last, as if it were down.
     pub fn has_room(&self, end: Lsn) -> bool {
-        self.waiting.len() < MAX_UNSYNCED_PARCELS && end.saturating_sub(self.synced) < MAX_UNSYNCED_BYTES
+        end.saturating_sub(self.synced) < MAX_UNSYNCED_BYTES
     }
 
-    pub fn add(&mut self, logged_at: Lsn, node: Peer, id: ParcelId, since_ms: Millis) {
-        self.waiting.push_back(Waiting { logged_at, since_ms, node, id });
+    pub fn add(&mut self, logged_at: Lsn, node: Peer, ids: Vec<ParcelId>, since_ms: Millis) {
+        self.waiting.extend((!ids.is_empty()).then_some(Waiting { logged_at, since_ms, node, ids }));
     }
 
     pub fn has_untold(&self) -> bool {
@@ -65,7 +65,7 @@ fn tell<'a>(
     out: &mut Outbox,
 ) {
     let mut by_node = BTreeMap::<_, Vec<_>>::new();
-    all.for_each(|it| by_node.entry(it.node).or_default().push(it.id));
+    all.for_each(|it| by_node.entry(it.node).or_default().extend_from_slice(&it.ids));
     for (node, ids) in by_node {
         ids.chunks(MESSAGE_DEPOSITS).for_each(|ids| out.send(node, say(ids.to_vec())));
     }

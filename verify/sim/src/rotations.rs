@@ -8,9 +8,9 @@ use std::sync::Arc;
 use countersign_types::{Charter, ProcessId, PublicKey, Role, SecretKey};
 use rand::RngExt;
 
+use crate::Verdict;
 use crate::scenario::pick;
 use crate::world::World;
-use crate::{Mode, Verdict};
 
 /// A key that its process takes once the log has it.
 pub struct Rotation {
