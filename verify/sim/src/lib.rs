@@ -74,6 +74,8 @@ pub enum Mode {
     /// The same, while any of the other nodes fail together or in turn, get new keys, and are cut off from each other and
     /// from approvers.
     Partings,
+    /// The same, while approvers' syncs lag, and they lose their power together with a node.
+    Blackouts,
     /// Only crashes, power losses, pauses, partitions and outages of hours, with no operator. Ranges must serve in time.
     Outages,
     /// The same in three sites, of which one at a time is lost.
@@ -92,7 +94,11 @@ pub enum Mode {
 
 impl Mode {
     fn forks(self) -> bool {
-        matches!(self, Self::Forks | Self::Partings)
+        self == Self::Forks || self.parts()
+    }
+
+    fn parts(self) -> bool {
+        matches!(self, Self::Partings | Self::Blackouts)
     }
 }
 
@@ -133,7 +139,7 @@ pub fn run_without_payments(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -
 fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
     let mode = world.mode;
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        if matches!(mode, Mode::Liar | Mode::Forks | Mode::Partings) {
+        if mode == Mode::Liar || mode.forks() {
             world.scenario.lying_node =
                 Some(scenario::pick(&mut world.random, &world.scenario.with_role(Role::Node)));
         }

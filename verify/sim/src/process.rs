@@ -28,6 +28,8 @@ pub enum Input {
 #[derive(Default)]
 pub struct Awaited {
     pub sync: bool,
+    /// The log's syncs do not end in this life.
+    pub is_sync_stuck: bool,
     pub checkpoint: bool,
     pub flush: bool,
     pub reads: usize,

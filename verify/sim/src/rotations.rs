@@ -41,7 +41,7 @@ impl World<'_> {
 
     /// Beside a liar, a node's restart is one more failure.
     fn may_restart(&self, node: ProcessId) -> bool {
-        self.scenario.lying_node.is_none_or(|liar| self.mode == Mode::Partings && node != liar)
+        self.scenario.lying_node.is_none_or(|liar| self.mode.parts() && node != liar)
     }
 
     pub fn rotate_key(&mut self, id: ProcessId, replaces_host: bool) {

@@ -265,6 +265,7 @@ impl<'a> World<'a> {
                 process.awaited.flush = false;
                 Input::Wake
             }
+            Work::Sync if process.awaited.is_sync_stuck => return Ok(()),
             Work::Sync => {
                 process.awaited.sync = false;
                 if !process.disk.complete_sync() {

@@ -129,6 +129,12 @@ fn nor_while_the_others_fail_together_and_are_cut_off() {
 }
 
 #[test]
+fn nor_while_approvers_lose_their_power_with_a_depositor() {
+    let total = run_all(Mode::Blackouts, 0..4);
+    assert!(total.count("power cuts at approvers") > 0, "{total}");
+}
+
+#[test]
 fn ranges_serve_in_time_through_outages_with_no_operator() {
     let total = run_all(Mode::Outages, 0..30);
     let restarts =

@@ -41,6 +41,29 @@ impl World<'_> {
         Ok(())
     }
 
+    /// One node goes on without another, and so makes deposits, while some approvers' syncs stand still. Then it loses its
+    /// power together with the approvers, and the other returns.
+    pub fn black_out_approvers(&mut self) -> Verdict {
+        let (honest, approvers) = (self.honest_nodes(), self.scenario.with_role(Role::Approver));
+        let [absent, depositor] = [(); 2].map(|()| pick(&mut self.random, &honest));
+        self.network.cuts.clear();
+        honest.iter().try_for_each(|&node| self.relieve(node))?;
+        self.harm.expect_deaths(self.time + 20 * SECOND);
+        self.process_mut(absent).backlog.get_or_insert_default();
+        let [before, during] = [3 * SECOND, SECOND].map(|most| self.random.random_range(0..most));
+        self.run_for(before)?;
+        for &id in &approvers {
+            self.process_mut(id).awaited.is_sync_stuck = self.random.random_ratio(2, 3);
+        }
+        self.run_for(during)?;
+        self.note("power cuts at approvers", format_args!("with {}, as {} returns", depositor.0, absent.0));
+        approvers.iter().chain([&depositor]).try_for_each(|&id| self.stop(id, false))?;
+        approvers.iter().try_for_each(|&id| self.start(id))?;
+        self.relieve(absent)?;
+        let after = self.random.random_range(0..5 * SECOND);
+        self.run_for(after)
+    }
+
     /// Chooses who may fail next, if anyone.
     pub fn next_victim(&mut self, last: Option<ProcessId>) -> Verdict<Option<ProcessId>> {
         let honest = self.honest_nodes();

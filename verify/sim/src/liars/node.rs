@@ -92,7 +92,7 @@ impl World<'_> {
         // A node that has just started counts as a second failure.
         self.run_for(self.scenario.dead_after() + SECOND)?;
         self.harm.storming = true;
-        let (forks, parts, mut victim) = (self.mode.forks(), self.mode == Mode::Partings, None);
+        let (forks, parts, mut victim) = (self.mode.forks(), self.mode.parts(), None);
         for _ in 0..self.random.random_range(2..=4) {
             if forks {
                 self.lies.node.tells.clear();
@@ -116,6 +116,9 @@ impl World<'_> {
                 }
                 if parts && self.random.random_ratio(1, 3) {
                     self.part_honest_nodes()?;
+                }
+                if self.mode == Mode::Blackouts && self.random.random_ratio(1, 5) {
+                    self.black_out_approvers()?;
                 }
                 let gap = self.random.random_range(0..300 * MS);
                 self.run_for(gap)?;
@@ -261,7 +264,7 @@ impl World<'_> {
     fn twist_health(&mut self, mut message: HealthMessage) -> HealthMessage {
         match &mut message {
             // It gets its receipts, and leaves nothing that would give it away.
-            HealthMessage::Deposit(parcels, _) if self.mode == Mode::Partings => {
+            HealthMessage::Deposit(parcels, _) if self.mode.parts() => {
                 self.tally.add("lie: empty deposit", 1);
                 for parcel in parcels {
                     let empty = Parcel { deposits: Vec::new(), ..parcel.value.clone() };
