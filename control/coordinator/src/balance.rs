@@ -23,8 +23,10 @@ pub(crate) fn fullness(map: &Map, node: ProcessId) -> u64 {
     (u64::from(map.load(node).planned) << 24) / u64::from(weight)
 }
 
+/// With a small share, rounding can make a node full within the tolerance. Approvers would report one that is left so.
 fn has_too_many(map: &Map, node: ProcessId) -> bool {
-    map.load(node).planned > map.shares().share(node, 100 + TOLERANCE_PERCENT) + 1
+    let shares = map.shares();
+    map.load(node).planned >= shares.full_at(node).min(shares.share(node, 100 + TOLERANCE_PERCENT) + 2)
 }
 
 fn has_too_few(map: &Map, node: ProcessId) -> bool {

@@ -33,7 +33,7 @@ impl Shares<'_> {
     /// would keep what it gained when the dead return. But two deaths would put a whole cell over that, and a cap that
     /// all have passed restrains nobody. So there it is never below what makes a node full.
     pub fn cap(self, node: ProcessId) -> u32 {
-        let full = self.layout.has_cells().then(|| self.share_with_slack(node, FULL_PERCENT, false));
+        let full = self.layout.has_cells().then(|| self.full_at(node));
         self.share_with_slack(node, CAP_PERCENT, true).max(full.unwrap_or(0))
     }
 
@@ -56,8 +56,13 @@ impl Shares<'_> {
         self.pair_target(a, b).max(SLACK_COPIES)
     }
 
+    /// The copies that make a node full.
+    pub fn full_at(self, node: ProcessId) -> u32 {
+        self.share_with_slack(node, FULL_PERCENT, false)
+    }
+
     pub(crate) fn is_full(self, node: ProcessId) -> bool {
-        self.load(node).held >= self.share_with_slack(node, FULL_PERCENT, false)
+        self.load(node).held >= self.full_at(node)
     }
 
     /// Whether moving a copy leaves `to` no fuller, for its weight, than `from`.

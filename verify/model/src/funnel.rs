@@ -230,6 +230,54 @@ mod tests {
         assert!(lying.at_peak() > 1.1 * honest.at_peak() && lying.at_peak() < 1.72, "{:?}", lying.daily);
     }
 
+    fn runs(size: Size, days: u32, migrate_on: Option<u32>, case: Case) -> Run {
+        let (owned, cases) = (Vec::new(), Vec::new());
+        let plan = Plan {
+            days,
+            owned,
+            pick: Pick::Random,
+            cases,
+            seeds: 1,
+            merge_one_in: None,
+            stops_nodes: false,
+            migrate_on,
+        };
+        Run::new(size, 8, case, &plan)
+    }
+
+    #[test]
+    fn a_node_that_rounding_makes_full_is_relieved() {
+        let size = Size {
+            nodes: 120,
+            racks: 30,
+            sites: 3,
+            cell_size: None,
+            pace: 0,
+            ranges: 2_400,
+            seed: 1,
+            rules: 7,
+        };
+        assert_eq!(runs(size, 2, None, Case::Honest).warned_ms, None);
+    }
+
+    /// Liars keep what they had, and the move is a second draw.
+    #[test]
+    fn a_move_into_cells_accuses_no_honest_coordinator_and_gives_liars_one_more_draw() {
+        let size = Size {
+            nodes: 60,
+            racks: 20,
+            sites: 0,
+            cell_size: None,
+            pace: 0,
+            ranges: 3_000,
+            seed: 1,
+            rules: 7,
+        };
+        let [honest, lying] = [Case::Honest, Case::Lying].map(|case| runs(size, 7, Some(2), case));
+        assert_eq!((honest.warned_ms, honest.paired_ms), (None, None));
+        assert!(honest.moves > 6_000 && lying.at_peak() < lying.daily[1] + 1.25, "{:?}", lying.daily);
+    }
+
     #[test]
     fn false_stalls_broke_the_windows_bound_only_under_the_first_rules() {
         let [first, second] =
