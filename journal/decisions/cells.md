@@ -6,7 +6,7 @@
 We had [rejected cells once](fewer-partners.md), for doing nothing at low rates. But a prototype at full size took the peak from 1.6 million operations a second to 3.1, and a lost rack's failed requests from 68,000 to 1,600.
 
 The limit is three partners, the rest of one window. With 14 a link carries about 290 messages a second, and a rack's repair still takes only 1.8 times as long as with no cells. [The manual](../../docs/trust/placement.md#the-price-of-cells) has the table by size.
-With sites a lost node's copies stay in its site, where a cell of 15 would have four others, each taking a quarter more. So there the default is 30. That is arithmetic, and was not timed.
+With sites a lost node's copies stay in its site, where a cell of 15 would have four others, each taking a quarter more. So there the default is 30, which [the model bears out](the-dial.md#the-size-of-cells-with-sites).
 
 Rejected variants of the rules are in [a patch](cells.patch).
 
@@ -89,6 +89,6 @@ So it is not the coordinator's choice, and we kept four deaths. Ten cells of whi
 We did not trace the first, but in the smaller trials the worst seeds were those in which the cell that lost half its nodes held several liars. The earlier figure had no such loss.
 
 The second is older than cells. The attacker had never been run with sites. On 210 nodes and 42,000 ranges, ten liars had 2.9 times chance without cells (one seed), and 1.9 to 2.0 with them (three). Their gain grew steadily, and not only on the days of losses.
-We infer that the cause is the window: two of its three sites offer one node, so a cap has nothing to choose from. A due move could go on down the ranking when that node is at a pair's cap, as it does after a stall. That is not built.
+We infer that the cause is the window: two of its three sites offer one node, so a cap has nothing to choose from. A due move could go on down the ranking when that node is at a pair's cap, as it does after a stall. [That was tried since](the-dial.md#the-patient-attacker-again), beside a better way.
 
 The test for pairing now counts chance by cell. With its three old lines it accused no honest coordinator in 20 months, and reported 29 of 30 attackers with 22 or 45 nodes on the first day. With nine nodes it reported only 2 of 10, probably since few of them share a cell. Among 30,000 ranges it reported only 4 of 20, though all were reported for filling nodes.

@@ -103,7 +103,8 @@ fn the_price_of_first_cells_is_nearly_every_copy_and_a_wider_reach() {
     let mut bed = countersign_testbed::Testbed::new(90, 15, 9_000);
     bed.amend(|charter| (charter.seventh.cells.size, charter.seventh.cells.is_held) = (15, true));
     let [bound, price] = [None, Some(1 << 20)].map(|bytes| Price::of(&bed.map, true, bytes).unwrap());
-    assert!(price.ranges > 8_900 && (24_000..27_000).contains(&price.copies), "{}", price.copies);
+    // A sixth of the copies are in their range's cell already.
+    assert!(price.ranges > 8_900 && (22_000..23_500).contains(&price.copies), "{}", price.copies);
     assert_eq!((price.bytes, bound.bytes), (price.copies << 20, price.copies << 28));
     assert!(price.time_ms >= (price.steps - 1) * 60_000 && price.steps > 270 / 16);
     assert!(price.chosen.len() == 2 && price.chosen.iter().all(|it| it.afterwards > 2 * it.now));

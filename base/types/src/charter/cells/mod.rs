@@ -21,7 +21,7 @@ use crate::ProcessId;
 const USUAL_SIZE: u16 = 15;
 /// A lost node's copies stay in its site, and a third of the usual size would leave only four nodes to take them.
 const USUAL_SIZE_WITH_SITES: u16 = 30;
-/// At the usual limits a node then copies for a third of the time, and 450 nodes move into cells in some hours.
+/// At the usual limits a node then copies for under a third of the time, and 450 nodes move into cells in some hours.
 const USUAL_PACE: u16 = 16;
 
 /// The default is a cluster without cells, which places ranges as if all its nodes were one.
