@@ -169,6 +169,8 @@ pub const STAGGER_BYTES: Lsn = 16 << 20;
 pub const STAGGER_STEPS: Lsn = 3;
 /// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
 pub const CHECKPOINT_SPACING_MS: Millis = 100;
+/// Before a checkpoint, each copy that has changed is saved this many times on average, at most.
+pub const SAVING_PASSES: usize = 2;
 /// A nearly full node logs this part of its free space between two checkpoints, and a range has as much under way.
 /// The log, the checkpoints that save those entries and the merge that drops them must all fit beside each other.
 pub const FULL_LOG_PART: u64 = 16;

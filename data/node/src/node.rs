@@ -307,6 +307,7 @@ impl Node {
             || !released.is_empty()
             || env.local.has_unapplied
             || services.background.has_results()
+            || services.checkpoints.is_preparing()
     }
 
     /// `None` unless it has nothing to do but wait for its log. Then it is whether a flush would find more of that synced.

@@ -181,7 +181,7 @@ pub fn keep_missed(executor: &mut Executor, insists: bool) {
         return;
     }
     let is_missed = |copy: &&State| {
-        copy.raft.held_by_all() < copy.applied()
+        is_ahead_of_a_voter(copy)
             && (insists
                 || services.missed.has(copy.range())
                 || copy.is_sole_holder(env)
@@ -193,6 +193,10 @@ pub fn keep_missed(executor: &mut Executor, insists: bool) {
     let first = env.random() as usize % ranges.len().max(1);
     ranges.rotate_left(first);
     ranges.into_iter().all(|range| executor.keep_missed(range, Index::MAX, insists));
+}
+
+fn is_ahead_of_a_voter(copy: &State) -> bool {
+    copy.raft.held_by_all() < copy.applied()
 }
 
 /// Once remembered replies outgrow their share of memory, halves them by moving the larger part to the store.
@@ -238,7 +242,8 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
     let Executor { env, services, fault, .. } = executor;
     env.local.store_waiting_since = services.checkpoints.stuck_since(&*services.store, env.now());
     let done = (services.wal.end(), services.background.lookups[0]);
-    if fault.is_none() && services.checkpoints.is_due(services.store.pressure(), done, env) {
+    let is_due = fault.is_none() && services.checkpoints.is_due(services.store.pressure(), done, env);
+    if is_due && !save_ahead(executor) {
         begin_checkpoint(executor, age);
     }
     let Executor { env, services, .. } = executor;
@@ -246,16 +251,38 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
     Ok(())
 }
 
+/// Gives the store a turn's worth of the copies for a checkpoint that is due, unless the rest should go with its beginning.
+/// A copy that changes meanwhile asks to be saved again, as it would after a checkpoint.
+fn save_ahead(executor: &mut Executor) -> bool {
+    let Executor { env, services, .. } = executor;
+    let (waiting, most) = (services.scheduler.waiting(Duty::Save), env.budgets.step_saves());
+    let may_wait = services.store.pressure() < Pressure::Stalled && !env.local.is_stopping;
+    if !(may_wait && services.checkpoints.may_save_ahead(waiting, most)) {
+        return false;
+    }
+    for _ in 0..most {
+        let Some(range) = executor.next(Duty::Save) else { break };
+        if executor.replicas.state(range).is_some_and(is_ahead_of_a_voter) {
+            executor.keep_missed(range, Index::MAX, true);
+        }
+        save_copy(executor, range);
+    }
+    true
+}
+
+fn save_copy(Executor { replicas, services, .. }: &mut Executor, range: RangeId) {
+    let saved =
+        replicas.get(range).map(saved::save).or(replicas.gone.get(&range).cloned().map(SavedCopy::Gone));
+    services.store.put(Space::Meta, copy_key(range), saved.map(|saved| codec::encode(&saved).into()));
+}
+
 fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     keep_missed(executor, true);
-    let mut ranges = std::mem::take(&mut executor.dropped);
-    ranges.extend(std::iter::from_fn(|| executor.next(Duty::Save)));
-    let Executor { env, replicas, services, .. } = executor;
-    for range in ranges {
-        let saved =
-            replicas.get(range).map(saved::save).or(replicas.gone.get(&range).cloned().map(SavedCopy::Gone));
-        services.store.put(Space::Meta, copy_key(range), saved.map(|saved| codec::encode(&saved).into()));
+    std::mem::take(&mut executor.dropped).into_iter().for_each(|range| save_copy(executor, range));
+    while let Some(range) = executor.next(Duty::Save) {
+        save_copy(executor, range);
     }
+    let Executor { env, replicas, services, .. } = executor;
     let node =
         SavedNode { replay_from: services.wal.close(), disk: age.state, trash: services.trash.spans() };
     services.store.put(Space::Meta, Bytes::copy_from_slice(NODE_KEY), Some(codec::encode(&node).into()));

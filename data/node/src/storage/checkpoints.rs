@@ -1,6 +1,7 @@
 //! When to save the copies' state together with their data, which lets the write-ahead log be reused.
 //!
-//! A checkpoint is taken between turns and is atomic, so an applied index is never ahead of its data.
+//! A checkpoint is taken between turns and is atomic, so an applied index is never ahead of its data. Encoding a
+//! thousand copies would hold the loop up for milliseconds, so most go into the store's buffer over the turns before it.
 
 use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Lsn, Pressure, Store};
@@ -18,6 +19,8 @@ pub struct Checkpoints {
     started_at: Millis,
     /// A copy is waiting for the next one.
     is_wanted: bool,
+    /// While the next one is due and has yet to begin, how many more copies may be saved ahead of it.
+    saves_left: Option<usize>,
     pub extra_spacing_ms: Millis,
     is_staggered: bool,
     /// The node's count of lookups that had to wait for the disk, when the latest one began.
@@ -77,7 +80,9 @@ impl Checkpoints {
         let (node, now) = (env.me, env.clock.steady_ms);
         // A full buffer does not wait, or a small one would cap the rate of writes.
         let is_early = now - self.started_at < CHECKPOINT_SPACING_MS && pressure == Pressure::Low;
-        if self.running.is_some() || is_early {
+        if self.is_preparing() {
+            return true;
+        } else if self.running.is_some() || is_early {
             return false;
         }
         let replay_bytes = log_end - self.replay_from;
@@ -91,10 +96,22 @@ impl Checkpoints {
             || (replay_bytes >= first_bytes && !std::mem::replace(&mut self.is_staggered, true))
     }
 
+    /// Whether a turn should save `most` of the `waiting` copies, and leave the checkpoint to a later one. Copies that change
+    /// as fast as they are saved do not put it off for good.
+    pub fn may_save_ahead(&mut self, waiting: usize, most: usize) -> bool {
+        let left = self.saves_left.unwrap_or(SAVING_PASSES * waiting);
+        self.saves_left = left.checked_sub(most).filter(|_| waiting > most);
+        self.is_preparing()
+    }
+
+    pub fn is_preparing(&self) -> bool {
+        self.saves_left.is_some()
+    }
+
     /// The store must hold every copy's state by now.
     pub fn begin(&mut self, store: &mut dyn Store, (log_end, lookups): (Lsn, u64), now: Millis) {
         (self.ends_slow_replay, self.lookups) = (self.is_slow_to_replay(log_end, lookups), lookups);
         (self.running, self.started_at, self.replay_from) = (Some(store.checkpoint()), now, log_end);
-        (self.started, self.is_wanted) = (self.started + 1, false);
+        (self.started, self.is_wanted, self.saves_left) = (self.started + 1, false, None);
     }
 }

@@ -16,6 +16,8 @@ const SEEK_WORK: usize = 32;
 pub const WRITE_WORK: usize = 2;
 /// Making or verifying one.
 pub const SIGNATURE_WORK: usize = 100;
+/// Encoding a copy for a checkpoint, with the entries that its followers may lack.
+const SAVE_WORK: usize = 16;
 /// A light request takes at most this part of a turn's budget.
 const LIGHT_REQUEST_SHARE: usize = 8;
 
@@ -81,6 +83,11 @@ impl Budgets {
     /// The most rows that one piece of upkeep should write.
     pub fn step_rows(&self) -> usize {
         self.step_work(Class::Upkeep).div_ceil(WRITE_WORK)
+    }
+
+    /// The most copies that it should save.
+    pub fn step_saves(&self) -> usize {
+        self.step_work(Class::Upkeep).div_ceil(SAVE_WORK)
     }
 }
 
