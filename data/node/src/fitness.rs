@@ -43,7 +43,8 @@ impl Survey {
     pub fn next(&self, env: &Env) -> Self {
         let at = env.now();
         let is_steady = env.is_healthy() && at - self.at < 2 * HEARTBEAT_MS;
-        Self { at, steady_since: if is_steady { self.steady_since } else { at }, ..Self::default() }
+        let marks = HashMap::with_capacity_and_hasher(self.marks.len(), Default::default());
+        Self { at, steady_since: if is_steady { self.steady_since } else { at }, marks, ..Self::default() }
     }
 
     /// A follower is behind if it lacks an entry that was committed by the `last` heartbeat. That is a time, which

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
-use crate::replica::prefetch::{DEPTHS, Use};
+use crate::replica::prefetch::{DEPTHS, SURVEY_DEPTHS, Use};
 use crate::storage::record::Tombstone;
 
 /// Its order does not vary between runs. No client chooses its keys.
@@ -62,6 +62,17 @@ impl Replicas {
 
     pub fn all(&self) -> impl Iterator<Item = &Replica> {
         self.live.values().map(Box::as_ref)
+    }
+
+    /// The same, for a pass that looks at much of each.
+    pub fn all_prefetched(&self) -> impl Iterator<Item = &Replica> {
+        let all = Vec::from_iter(self.all());
+        (0..all.len()).map(move |at| {
+            prefetch::rolling(at == 0, SURVEY_DEPTHS, |places, depth| {
+                all.get(at + places).into_iter().for_each(|replica| replica.prefetch_for_survey(depth))
+            });
+            all[at]
+        })
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Replica> {

@@ -1,5 +1,8 @@
 //! The only place where a role's time comes from.
 
+use std::cell::OnceCell;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
@@ -19,8 +22,16 @@ pub(crate) fn steady_ms() -> Millis {
 
 /// How long the calling thread has been ready to run and waited for a core, if the system tells.
 pub(crate) fn waited_for_core() -> Option<Duration> {
-    let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    // Opening it takes three times as long as reading it.
+    thread_local!(static TIMES: OnceCell<File> = const { OnceCell::new() });
+    let mut times = [0; 64];
+    let length = TIMES.with(|file| {
+        if file.get().is_none() {
+            _ = file.set(File::open("/proc/thread-self/schedstat").ok()?);
+        }
+        file.get()?.read_at(&mut times, 0).ok()
+    })?;
+    str::from_utf8(&times[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 /// Unlike an `Instant`, it goes on while the machine is suspended, so no lease outlasts that.

@@ -40,7 +40,7 @@ impl Node {
         self.survey = last.next(env);
         let mut waits = Vec::from_iter(env.local.permit.unsigned_losses().map(|(_, it)| it.since_ms));
         // One pass, since each copy is a miss in the processor's cache.
-        for replica in replicas.all() {
+        for replica in replicas.all_prefetched() {
             let copy = &replica.state;
             counted.copies += 1;
             if copy.raft.awaits_silent_voter(env) {

@@ -7,6 +7,7 @@ use crate::work::scheduler::Duty;
 
 /// A copy is fetched in up to this many steps, of which the first two are for the copy itself.
 pub const DEPTHS: usize = 4;
+pub const SURVEY_DEPTHS: usize = 3;
 
 /// What a copy is about to be called for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +38,11 @@ impl Replica {
     #[inline]
     pub fn prefetch_for_read(&self) {
         self.leader.as_deref().into_iter().for_each(prefetch::value);
+    }
+
+    #[inline]
+    pub fn prefetch_for_survey(&self, depth: usize) {
+        if depth + 1 < SURVEY_DEPTHS { prefetch::value(self) } else { self.state.raft.prefetch() }
     }
 
     /// Each `depth` below [`Use::depths`] reads what the one before it has asked for.
