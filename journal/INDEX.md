@@ -135,6 +135,7 @@
 - [A new copy's image is streamed](decisions/streamed-images.md). Reversed, and later built anew. One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 - [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
 - [The dial](decisions/the-dial.md). Windows follow a change of cells at once, and ranges follow by seed, a step at a time. That paces every such change, and the way back. A move gives liars one more draw.
+- [The log on `io_uring`](decisions/the-log-on-a-ring.md). Rejected: on ext4 a submission blocks for as long as the disk hangs, and the form that cannot block is a thread again. `RWF_DSYNC`, no gap and a short slice did not raise a rate either.
 - [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
 - [What the slowest requests wait for](decisions/the-tail.md). Background work rests, and no longer yields. Idle priority and short turns of the router were tried.
 
