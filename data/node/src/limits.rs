@@ -197,6 +197,8 @@ pub const JOTTED_BYTES: usize = 1 << 20;
 /// A peer may leave deposits for so many ranges that the map has yet to give this node. They are kept for so many heartbeats.
 pub const SPARE_LINES: usize = 16_384;
 pub const IDLE_LINE_REVIEWS: u32 = 120;
+/// For so many of those, routers still hear that its peer was never told. Within those 10 s a router reports an old map.
+pub const PARTED_REVIEWS: u32 = 20;
 /// How often a closed link is acted on before the next tick. A peer that lies can close its link at will.
 pub const PROMPT_FAILOVERS: Rate = Rate { per_s: 5, burst: 16 };
 /// A node that is stopping waits at most this long for its peers to go on without it.

@@ -35,6 +35,7 @@ impl Executor {
         self.call(range, Replica::close)?;
         let mut replica = self.replicas.remove(range)?;
         self.env.local.untold.replace(range, &replica.books.untold, &[]);
+        self.env.local.untold.parted.extend(&replica.books.untold);
         self.env.local.partners.set(range, None);
         self.env.local.partners.first_keys.remove(&range);
         self.env.local.memory.recount(self.env.me, &mut replica.books.counted, Footprint::default());

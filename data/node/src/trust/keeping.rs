@@ -4,7 +4,7 @@
 //! that leaves, which outlasts a crash. A machine that reboots goes on without a peer only if it had stopped cleanly or shut that
 //! peer out, so the words go into the write-ahead log before either record. So do the [deposits](super::depositing) that it collects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::disk::DiskError;
 use countersign_types::order::Seat;
@@ -142,7 +142,7 @@ pub fn collect(executor: &mut Executor, approver: ProcessId, mut parcels: Vec<(u
 /// For every heartbeat. Drops the lines that bind no copy any more.
 pub fn review(Executor { env, replicas, .. }: &mut Executor) {
     let mut lines = std::mem::take(&mut env.local.notebook.lines);
-    let before = lines.len();
+    let (before, mut parted) = (lines.len(), BTreeSet::new());
     lines.retain(|&(range, peer, bond), (deposit, idle)| {
         let is_done = replicas.state(range).and_then(|it| it.raft.is_done_with(peer, bond, deposit));
         let seats = [Seat { node: peer, copy: deposit.from }, Seat { node: env.me, copy: deposit.to }];
@@ -150,8 +150,12 @@ pub fn review(Executor { env, replicas, .. }: &mut Executor) {
             && env.chain.is_fresh(env.clock)
             && !seats.iter().all(|&it| env.map_seats(range, it));
         *idle = if is_idle { *idle + 1 } else { 0 };
-        is_done != Some(true) && *idle < IDLE_LINE_REVIEWS && !env.chain.charter().has_given_up(peer)
+        let is_given_up = env.chain.charter().has_given_up(peer);
+        let is_untold = is_done.is_none() && bond == Bond::Claim && peer != env.me && !is_given_up;
+        parted.extend((is_untold && *idle < PARTED_REVIEWS).then_some(peer));
+        is_done != Some(true) && *idle < IDLE_LINE_REVIEWS && !is_given_up
     });
+    env.local.untold.parted = parted;
     env.local.notebook.is_changed |= lines.len() < before;
     env.local.notebook.lines = lines;
 }

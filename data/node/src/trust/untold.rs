@@ -7,21 +7,25 @@ use std::collections::BTreeSet;
 use countersign_types::{ProcessId, RangeId};
 
 #[derive(Default)]
-pub struct Untold(BTreeSet<(ProcessId, RangeId)>);
+pub struct Untold {
+    copies: BTreeSet<(ProcessId, RangeId)>,
+    /// No copy here will tell these, since one of the two has left the range. A router with an old map still asks them.
+    pub parted: BTreeSet<ProcessId>,
+}
 
 impl Untold {
     pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {
         let next = |node: &ProcessId| self.first_from(ProcessId(node.0.checked_add(1)?));
-        std::iter::successors(self.first_from(ProcessId(0)), next)
+        std::iter::successors(self.first_from(ProcessId(0)), next).chain(self.parted.iter().copied())
     }
 
     fn first_from(&self, node: ProcessId) -> Option<ProcessId> {
-        self.0.range((node, RangeId(0))..).next().map(|&(node, _)| node)
+        self.copies.range((node, RangeId(0))..).next().map(|&(node, _)| node)
     }
 
     /// The range's copy has had the nodes `before` to tell, and has those `now`.
     pub fn replace(&mut self, range: RangeId, before: &[ProcessId], now: &[ProcessId]) {
-        before.iter().for_each(|&node| _ = self.0.remove(&(node, range)));
-        self.0.extend(now.iter().map(|&node| (node, range)));
+        before.iter().for_each(|&node| _ = self.copies.remove(&(node, range)));
+        self.copies.extend(now.iter().map(|&node| (node, range)));
     }
 }

@@ -2,6 +2,7 @@
 
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{Space, Store};
+use countersign_types::wire::health::{HealthMessage, Listing};
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Role, Span};
@@ -235,4 +236,34 @@ fn a_router_learns_of_a_move_from_nodes_that_lost_power_before_they_saved_a_map(
     cluster.run(10_000);
     ["a", "b"].into_iter().for_each(|key| cluster.assert_holds(key));
     cluster.write("c");
+}
+
+/// Its copy may not know that it has been removed, and would then help a liar to answer a router whose map is old.
+#[test]
+fn a_voter_that_was_removed_while_it_was_out_stays_listed_for_routers_with_old_maps() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([witness, _, absent], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+    cluster.lose(move |sent| sent.from.id == absent || sent.to == absent);
+    cluster.write("a");
+    cluster.run_until("it was replaced", |it| it.map().copies_on(absent) == 0);
+    let listing = std::rc::Rc::new(std::cell::Cell::new(None));
+    let seen = listing.clone();
+    cluster.lose(move |sent| {
+        if let Message::Health(HealthMessage::Lease { lease, .. }) = &sent.message
+            && sent.from.id == witness
+        {
+            seen.set(lease.listed.iter().find(|it| it.0 == absent).map(|it| it.1));
+        }
+        let is_its = sent.from.id == absent || sent.to == absent;
+        let is_approvers = approvers.contains(&sent.from.id) || approvers.contains(&sent.to);
+        is_its && (is_approvers || !matches!(sent.message, Message::Health(_)))
+    });
+    let mut listing_after = |time_ms| {
+        cluster.run(time_ms);
+        cluster.assert_holds("a");
+        listing.get()
+    };
+    let [soon, later] = [3_000, 12_000].map(&mut listing_after);
+    assert!(matches!(soon, Some(Listing::Unsettled | Listing::Behind)), "it was listed as {soon:?}");
+    assert!(!matches!(later, Some(Listing::Unsettled | Listing::Behind)), "it is still listed as {later:?}");
 }

@@ -161,6 +161,8 @@ impl<C: Change> Raft<C> {
         let is_its = |it: &&Account| it.seat == Seat { node, copy: kept.from } && kept.to == self.me().copy;
         let account = self.state.accounts.others.iter().find(is_its)?;
         let is_released = match bond {
+            // It tells a copy that has left nothing, though that may have asked it something since.
+            Bond::Claim if !self.state.members.includes(account.seat) => return None,
             Bond::Claim => {
                 let accounts = &self.state.accounts;
                 let (is_told, passed) = (account.is_met && account.untold == 0, accounts.passed.at);

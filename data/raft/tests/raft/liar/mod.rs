@@ -242,6 +242,21 @@ fn a_liar_and_a_learner_replace_no_step_of_a_move_that_a_restarted_voter_has_pas
 }
 
 #[test]
+fn a_voter_that_was_removed_while_it_was_out_gives_no_old_value() {
+    for seed in [284_467_876_071, 284_467_919_987] {
+        let outcome = outcome(Cast::Move, seed, &range::plan(seed), false);
+        assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "seed {seed}: {outcome:?}");
+    }
+}
+
+/// The liar is the learner. A voter that was left out overrules an entry before it has collected the deposit for it.
+#[test]
+#[should_panic(expected = "backs another history")]
+fn known_issue_a_revoked_learner_and_a_voter_that_was_out_release_no_passed_entry() {
+    outcome(Cast::Move, 284_467_935_953, &range::plan(284_467_935_953), false).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "the range commits nothing once the liar is revoked")]
 fn known_issue_a_move_goes_on_once_the_liar_is_revoked() {
     outcome(Cast::Move, 8_589_934_978, &range::plan(8_589_934_978), false).unwrap();

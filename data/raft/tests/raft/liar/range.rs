@@ -682,7 +682,11 @@ impl Range {
         let (Copy { view, is_gone, .. }, raft) = (&self.copies[at], self.raft(at));
         let me = raft.me().node;
         let is_covered = |it: &Copy| {
-            let is_listed = it.view.is_out(me) || it.member.raft.untold().any(|it| it == me);
+            // For 10 s a node also lists a peer for which it keeps a deposit that its copy no longer accounts for.
+            let deposit = it.view.notebook.get(&(me, Bond::Claim)).filter(|_| it.member.raft.me().node != me);
+            let is_parted =
+                deposit.is_some_and(|kept| it.member.raft.is_done_with(me, Bond::Claim, kept).is_none());
+            let is_listed = it.view.is_out(me) || it.member.raft.untold().any(|it| it == me) || is_parted;
             let node = it.member.raft.me().node;
             !is_listed || (view.is_out(node) && view.granted.contains(&node))
         };
