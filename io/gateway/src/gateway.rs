@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use countersign_credentials::{FileError, random};
@@ -12,29 +13,22 @@ use countersign_resp::{Purgers, Service, User};
 use countersign_router::Router;
 use countersign_router::records::Records;
 use countersign_types::wire::routers::Serving;
-use countersign_types::{Hash, Millis, Now, Outbox, Role};
+use countersign_types::{Feature, Hash, Millis, Now, Outbox, Role};
 use mio::Token;
 use mio::net::TcpStream;
 
 use crate::connection::say_full;
 use crate::gauges::Gauges;
+use crate::idle::IdleCores;
 use crate::limits::*;
 use crate::listener::Listener;
-use crate::shard::Input;
+use crate::shard::{Input, Moving};
+use crate::spread::{Load, Spread};
 use crate::stats::Stats;
 use crate::thread::{Handle, Thread};
 use crate::{Config, GatewayError, Tls, TlsFiles, users};
 
 const LISTENER: Token = Token(FOREIGN_TOKENS.start);
-
-/// One shard's connections, as the gateway last saw them.
-struct Load {
-    /// Those that are arriving included.
-    clients: usize,
-    anonymous: usize,
-    /// Assigned to it, but not yet in its counts.
-    arriving: usize,
-}
 
 pub struct Gateway {
     network: Network,
@@ -50,8 +44,9 @@ pub struct Gateway {
     /// Only for what all its clones share.
     service: Service,
     threads: Vec<Handle>,
-    /// The rest are spare.
-    usual_threads: usize,
+    spread: Spread,
+    idle_cores: IdleCores,
+    moving: Receiver<Box<Moving>>,
     /// For each shard, the clients that it has ever been given.
     assigned: Vec<usize>,
     gauges: Arc<Gauges>,
@@ -64,7 +59,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn bind(config: Config, network: Network, mut router: Router) -> Result<Self, GatewayError> {
-        let Config { listen, users, tls, threads, spare_threads, access } = config;
+        let Config { listen, users, tls, threads, access } = config;
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(GatewayError::NeedsTls(listen));
         }
@@ -75,21 +70,22 @@ impl Gateway {
         let (listener, address) = Listener::bind(listen, network.registry(), LISTENER)
             .map_err(|error| GatewayError::Listen(listen, error))?;
         let seed = u64::from_le_bytes(random());
-        let usual_threads = threads.clamp(1, MAX_THREADS);
-        let threads = MAX_THREADS.min(usual_threads + spare_threads);
+        let (spread, threads, (departures, moving)) = (Spread::new(threads), threads.most, mpsc::channel());
         let users_digest = users::digest(&users);
         let records = Records::open(&mut router, users::accounts(&users), countersign_net::now());
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
-        gauges.threads_in_use.store(usual_threads, Ordering::Relaxed);
+        gauges.threads_in_use.store(spread.in_use(), Ordering::Relaxed);
         service.access = access;
         let waker = network.waker();
         // If a wake-up is ever lost, the next tick does its work.
         service.purgers = Some(Arc::new(Purgers::new(move || drop(waker.wake()))));
         let (identity, charter) = (router.log().identity(), router.log().charter());
         let networks = Network::sharing_links(identity, charter, threads).map_err(GatewayError::Threads)?;
-        let spawn = |(number, network)| {
-            let sibling = router.sibling(usual_threads, u64::from_le_bytes(random()), countersign_net::now());
-            Thread::spawn(number, network, sibling, service.clone(), gauges.clone())
+        let spawn = |(number, own_network)| {
+            let sibling =
+                router.sibling(spread.in_use(), u64::from_le_bytes(random()), countersign_net::now());
+            let gateway = Handle::new(departures.clone(), &network);
+            Thread::spawn(number, own_network, sibling, service.clone(), gauges.clone(), gateway)
         };
         Ok(Self {
             threads: networks
@@ -98,7 +94,9 @@ impl Gateway {
                 .map(spawn)
                 .collect::<Result<_, _>>()
                 .map_err(GatewayError::Threads)?,
-            usual_threads,
+            spread,
+            idle_cores: IdleCores::default(),
+            moving,
             service,
             assigned: vec![0; threads],
             gauges,
@@ -175,7 +173,8 @@ impl Gateway {
                 let within_ms = if is_hurried { HURRIED_STOP_WITHIN_MS } else { STOP_WITHIN_MS };
                 deadline = Instant::now() + Duration::from_millis(within_ms);
             }
-            if self.loads().all(|load| load.clients == 0) || Instant::now() >= deadline {
+            let is_empty = self.loads().all(|load| load.clients == 0);
+            if (is_empty && self.pass_on_moving() == 0) || Instant::now() >= deadline {
                 break;
             }
             self.turn()?;
@@ -200,6 +199,7 @@ impl Gateway {
         if !is_ready {
             self.accepting_ms = self.network.events_since_ms();
         }
+        self.pass_on_moving();
         self.accept();
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
@@ -218,8 +218,15 @@ impl Gateway {
     fn sweep(&mut self, now: Now) {
         self.listener.iter_mut().for_each(Listener::retry);
         self.max_clients = max_clients(&self.router, self.threads.len());
-        let spares_in_use = self.loads().skip(self.usual_threads).filter(|load| load.clients > 0).count();
-        self.gauges.threads_in_use.store(self.usual_threads + spares_in_use, Ordering::Relaxed);
+        let loads = Vec::from_iter(self.loads());
+        let leaving = self.spread.review(&loads, || self.idle_cores.take_percent());
+        for (thread, count) in self.threads.iter().zip(leaving.unwrap_or_default()) {
+            if count > 0 {
+                thread.send(Input::SendAway(count));
+            }
+        }
+        let being_left = loads.iter().skip(self.spread.in_use()).filter(|load| load.clients > 0).count();
+        self.gauges.threads_in_use.store(self.spread.in_use() + being_left, Ordering::Relaxed);
         let total = self.gauges.total();
         // The charter has grown or the limit has been lowered, and the router's own links come first.
         if total.connected > self.max_clients + MAX_DISPLACING {
@@ -242,6 +249,18 @@ impl Gateway {
         let info = Arc::new(self.stats.info(&self.router, &serving, &self.gauges, &commands, now));
         self.tell_all(|| Input::Info(info.clone()));
         self.router.set_serving(serving);
+    }
+
+    /// Returns how many there were.
+    fn pass_on_moving(&mut self) -> usize {
+        let mut count = 0;
+        while let Ok(moving) = self.moving.try_recv() {
+            let shard = self.spread.choose(&Vec::from_iter(self.loads()));
+            self.assigned[shard] += 1;
+            self.threads[shard].send(Input::Moved(moving));
+            count += 1;
+        }
+        count
     }
 
     fn accept(&mut self) {
@@ -276,7 +295,7 @@ impl Gateway {
             };
             shard
         } else {
-            choose_thread(loads, self.usual_threads)
+            self.spread.choose(loads)
         };
         self.assigned[shard] += 1;
         self.threads[shard].send(Input::Client { stream, displaces: is_full, since_ms: self.accepting_ms });
@@ -287,7 +306,12 @@ impl Gateway {
         self.assigned.iter().enumerate().map(|(shard, assigned)| {
             let counts = self.gauges.of(shard);
             let arriving = assigned - counts.received;
-            Load { clients: counts.connected + arriving, anonymous: counts.anonymous, arriving }
+            Load {
+                clients: counts.connected + arriving,
+                anonymous: counts.anonymous,
+                arriving,
+                effort: counts.effort,
+            }
         })
     }
 
@@ -296,30 +320,15 @@ impl Gateway {
     }
 }
 
-/// The least loaded of as many threads as the clients call for. A thread that has had none has no links to nodes.
-fn choose_thread(loads: &[Load], usual_threads: usize) -> usize {
-    let clients = loads.iter().map(|load| load.clients).sum::<usize>();
-    let threads = (1 + clients / CLIENTS_PER_THREAD).clamp(usual_threads, loads.len());
-    (0..threads).min_by_key(|&thread| loads[thread].clients).expect("there is a thread")
-}
-
 fn max_clients(router: &Router, threads: usize) -> usize {
     let charter = router.log().charter();
     let links =
         [Role::Node, Role::Approver].map(|role| charter.with_role(role).count()).iter().sum::<usize>();
     let spare = descriptors::spare(charter, Role::Router);
-    spare.saturating_sub(threads * (links + DESCRIPTORS_PER_THREAD)).max(spare / 2).min(MAX_CONNECTIONS)
-}
-
-#[test]
-fn spare_threads_take_clients_only_once_the_others_have_many() {
-    let spread = |clients| {
-        let mut loads = [(); 4].map(|()| Load { clients: 0, anonymous: 0, arriving: 0 });
-        (0..clients).for_each(|_| loads[choose_thread(&loads, 2)].clients += 1);
-        loads.map(|load| load.clients)
-    };
-    assert_eq!(
-        [128, 1_024, 1_100, 2_048, 8_000].map(spread),
-        [[64, 64, 0, 0], [512, 512, 0, 0], [512, 512, 76, 0], [512; 4], [2_000; 4]]
-    );
+    // UNTIL-SIGNED: each thread has links of its own.
+    let sets = if charter.has(Feature::SharedLinks) { 1 } else { threads };
+    spare
+        .saturating_sub(sets * links + (threads + 1) * DESCRIPTORS_PER_THREAD)
+        .max(spare / 2)
+        .min(MAX_CONNECTIONS)
 }

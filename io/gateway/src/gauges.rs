@@ -7,6 +7,7 @@ use countersign_dispatcher::{Dispatcher, TransactionCounters};
 use countersign_router::Counters;
 use countersign_types::{Millis, ProcessId};
 
+use crate::spread::Effort;
 use crate::stats::Latencies;
 
 /// What one shard has done and holds.
@@ -32,6 +33,7 @@ pub struct Counts {
     pub socket_writes: u64,
     /// Whether its thread has steps of transactions left, which may come after their replies.
     pub has_transactions: bool,
+    pub effort: Effort,
 }
 
 /// What one thread's router has done and holds.
@@ -49,7 +51,7 @@ pub struct Gauges {
     counts: Vec<Mutex<Counts>>,
     /// What all connections hold, as closely as their threads must know it.
     pub buffered_bytes: AtomicUsize,
-    /// The threads among which the bounds on requests are divided. A spare one counts while it has clients.
+    /// The threads among which the bounds on requests are divided. Any counts while it has clients.
     pub threads_in_use: AtomicUsize,
     /// As of each thread's last sweep.
     pub routing: Mutex<(Vec<Routing>, Latencies)>,
@@ -114,6 +116,7 @@ impl Gauges {
             socket_reads: a.socket_reads + b.socket_reads,
             socket_writes: a.socket_writes + b.socket_writes,
             has_transactions: a.has_transactions || b.has_transactions,
+            effort: Effort::default(),
         })
     }
 }

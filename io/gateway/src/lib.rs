@@ -1,7 +1,7 @@
 //! The sockets on which a router serves RESP clients.
 //!
 //! Identical threads each join three things: client connections, each with a RESP session; the router's logic; and
-//! links to the nodes. The [`Gateway`] gives them their clients, and follows the command log for them.
+//! a seat at the links to the nodes. The [`Gateway`] gives them their clients, and follows the command log for them.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -12,6 +12,7 @@
 //! | `thread` | A shard, its router and its links |
 //! | `gauges` | What all threads must see |
 //! | `gateway` | Shares clients out, and sums up what the threads do |
+//! | `spread`, `idle` | How many threads the load and the free cores call for |
 //! | `listener` | Accepting |
 //! | `limits` | Every bound, and why |
 //! | `stats` | What `INFO` shows |
@@ -24,17 +25,19 @@ mod connection;
 mod gateway;
 mod gauges;
 mod hellos;
+mod idle;
 mod limits;
 mod listener;
 mod shard;
 mod shares;
 mod slots;
+mod spread;
 mod stats;
 mod thread;
 mod tls;
 pub mod users;
 
-pub use config::{Config, GatewayError};
+pub use config::{Config, GatewayError, Threads};
 pub use countersign_resp::{ANY_TAG, User, access};
 pub use gateway::Gateway;
 pub use limits::MAX_THREADS;

@@ -7,15 +7,33 @@ use countersign_types::rate::Rate;
 
 /// Fewer, if the limit on open files leaves no room for so many.
 pub(crate) const MAX_CONNECTIONS: usize = 1 << 16;
-/// Each has a link to every node, and a session that ranges must remember.
-pub const MAX_THREADS: usize = 16;
-/// With more, clients mostly send one request at a time, and their system calls cost a router more than their requests cost
-/// the nodes. With fewer, another thread would only send the nodes smaller batches. See `journal/decisions/spare-threads.md`.
-pub(crate) const CLIENTS_PER_THREAD: usize = 512;
+/// Each has a seat at the links, and a session that ranges must remember.
+pub const MAX_THREADS: usize = countersign_net::SEATS;
+/// Before any load, a router uses a thread for so many clients, but no more than so many threads.
+pub(crate) const CLIENTS_OF_FIRST_THREADS: usize = 16;
+pub(crate) const READY_THREADS: usize = 4;
+/// It takes another once a thread has been this busy, with turns this long, for so many sweeps.
+pub(crate) const FULL_PERCENT: usize = 85;
+pub(crate) const LONG_TURN: Duration = Duration::from_millis(1);
+pub(crate) const FULL_SWEEPS: u32 = 2;
+/// It gives one up once the others would have been only this busy, or all turns have been this short, for so many.
+pub(crate) const CALM_PERCENT: usize = 70;
+pub(crate) const SHORT_TURN: Duration = Duration::from_micros(200);
+pub(crate) const CALM_SWEEPS: u32 = 30;
+/// With less of the cores idle than the first, a further thread may take a node's. Then turns must be this long for it.
+pub(crate) const ROOMY_IDLE_PERCENT: usize = 225;
+pub(crate) const CROWDED_LONG_TURN: Duration = Duration::from_millis(4);
+/// With less than this idle, it gives a thread up while turns are this short.
+pub(crate) const CROWDED_IDLE_PERCENT: usize = 125;
+pub(crate) const CROWDED_SHORT_TURN: Duration = Duration::from_micros(1_500);
+/// A connection that is to change threads is left unread for this long at most, and until the next sweep.
+pub(crate) const LEAVE_WITHIN_MS: Millis = 100;
+/// One that has sent anything within this time counts as busy.
+pub(crate) const BUSY_CLIENT_MS: Millis = 200;
 /// In a full router, this many newcomers may be on their way to displace clients that have not logged in.
 pub(crate) const MAX_DISPLACING: usize = 4;
-/// Besides its links: the poller, the links' handle to it, and the waker.
-pub(crate) const DESCRIPTORS_PER_THREAD: usize = 3;
+/// The poller, two handles to it, and the waker. The shared links have nearly as many.
+pub(crate) const DESCRIPTORS_PER_THREAD: usize = 4;
 pub(crate) const ACCEPTS_PER_TURN: usize = 64;
 /// A stop waits for clients that go on sending a pipeline, or taking its replies. The longest that a router takes in needs about
 /// a minute, so this only keeps one that trickles from holding a stop up for good.

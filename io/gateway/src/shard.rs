@@ -13,8 +13,9 @@ use std::time::Instant;
 
 use countersign_net::{FOREIGN_TOKENS, Stream};
 use countersign_resp::{Admission, Info, Outcome, SMALL_RESULT_BYTES, Service, Session, Ticket, User};
-use countersign_types::Millis;
 use countersign_types::encoded::EncodedCommand;
+use countersign_types::feed::Stamp;
+use countersign_types::{Failure, Millis};
 use mio::event::Event;
 use mio::{Registry, Token};
 
@@ -29,6 +30,7 @@ use crate::limits::{
     READ_BYTES, READING_TIME_PER_TURN, REFUSED_BYTES_PER_TURN, VISITS_PER_TURN,
 };
 use crate::slots::{Slot, Slots};
+use crate::spread::Effort;
 use crate::stats::Latencies;
 
 /// What the gateway tells a shard.
@@ -39,6 +41,9 @@ pub enum Input {
         displaces: bool,
         since_ms: Millis,
     },
+    /// So many clients are to go to other threads.
+    SendAway(usize),
+    Moved(Box<Moving>),
     /// There are too few descriptors for more connections than this.
     KeepAtMost(usize),
     Users(Vec<User>),
@@ -46,6 +51,13 @@ pub enum Input {
     Finish {
         is_hurried: bool,
     },
+}
+
+/// A connection on its way to another thread.
+pub struct Moving {
+    pub connection: Connection,
+    /// The highest that its last router had. Its next writes must follow its earlier ones in the change feed.
+    pub stamp: Stamp,
 }
 
 pub struct Shard {
@@ -75,6 +87,10 @@ pub struct Shard {
     /// How many of the slots to visit have had the first half of their visit.
     visits: usize,
     counts: Counts,
+    /// Once it has been told to finish: whether in a hurry.
+    finishing: Option<bool>,
+    /// The connections that have left in this turn.
+    pub departed: Vec<Connection>,
     pub now_us: u32,
     pub latencies: Latencies,
 }
@@ -100,6 +116,8 @@ impl Shard {
             posted_bytes: 0,
             visits: 0,
             counts,
+            finishing: None,
+            departed: Vec::new(),
             now_us,
             latencies,
         }
@@ -109,6 +127,11 @@ impl Shard {
         match input {
             Input::Client { stream, displaces, since_ms } => {
                 self.open(stream, displaces, registry, since_ms);
+                self.post(now_ms);
+            }
+            Input::SendAway(count) => self.slots.send_away(count, now_ms),
+            Input::Moved(moving) => {
+                self.take_in(moving.connection, registry, now_ms);
                 self.post(now_ms);
             }
             Input::KeepAtMost(count) => {
@@ -147,6 +170,25 @@ impl Shard {
             }
             Err(error) => tracing::debug!(%error, "could not watch a client's socket"),
         }
+    }
+
+    /// It has missed whatever the threads were told while it was on its way.
+    fn take_in(&mut self, mut connection: Connection, registry: &Registry, now_ms: Millis) {
+        self.counts.received += 1;
+        let token = Token(FOREIGN_TOKENS.start + self.slots.all.vacant_key());
+        if self.slots.all.vacant_key() >= MAX_CONNECTIONS
+            || connection.stream.register(registry, token).is_err()
+        {
+            self.counts.rejected += 1;
+            return;
+        }
+        connection.session.check_login(&mut self.service);
+        if let Some(is_hurried) = self.finishing {
+            connection.is_hurried = is_hurried;
+            connection.stop(now_ms);
+        }
+        let index = self.slots.insert(connection);
+        self.slots.wake(index);
     }
 
     /// Closes a connection for want of room.
@@ -190,6 +232,9 @@ impl Shard {
         let slot = self.slots.wake(index).expect("a slot is kept while it has commands in flight");
         slot.in_flight -= 1;
         if let Some(connection) = &mut slot.connection {
+            if result == Err(Failure::Unknown) {
+                connection.bind();
+            }
             let flight = connection.session.handle_result(&mut self.service, Ticket(tag as u32), result);
             is_large |= flight.is_batch();
             self.latencies.record(flight.writes(), self.now_us.wrapping_sub(flight.since_us).into());
@@ -220,6 +265,7 @@ impl Shard {
 
     /// Each connection closes once the commands that it has taken are answered.
     fn finish(&mut self, is_hurried: bool, now_ms: Millis) {
+        self.finishing = Some(is_hurried);
         for index in 0..self.slots.all.capacity() {
             if let Some(Slot { connection: Some(connection), .. }) = self.slots.wake(index) {
                 connection.is_hurried = is_hurried;
@@ -354,7 +400,8 @@ impl Shard {
     }
 
     /// `is_in_doubt` says whether the write with this tag, whose outcome was unknown, may yet take effect.
-    pub fn sweep(&mut self, now_ms: Millis, mut is_in_doubt: impl FnMut(u64) -> bool) {
+    pub fn sweep(&mut self, now_ms: Millis, effort: Effort, mut is_in_doubt: impl FnMut(u64) -> bool) {
+        self.counts.effort = effort;
         self.urgent.clear();
         for (index, slot) in &mut self.slots.all {
             if let Some(connection) = &mut slot.connection {
@@ -601,6 +648,8 @@ impl Shard {
         }
         if slot.connection.as_ref().is_some_and(Connection::is_closed) {
             self.slots.close(index);
+        } else if slot.in_flight == 0 && slot.connection.as_mut().is_some_and(Connection::leaves) {
+            self.departed.extend(self.slots.take(index));
         }
         if self.slots.all[index].is_spent() {
             std::mem::take(&mut self.slots.all[index].closed).end(&mut self.service);
@@ -741,6 +790,49 @@ mod tests {
         }
         // The first has some turns as the lighter of the two.
         assert!(taken[0] <= 3 && taken[1] == 5, "{taken:?}");
+    }
+
+    /// Two clients have a write in flight each, and a read behind it that is still in the socket, when both are sent away.
+    #[test]
+    fn a_client_leaves_only_once_it_is_owed_nothing_and_never_after_an_unknown_write() {
+        let (listener, poll) =
+            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let mut shard = Shard::new(0, Arc::new(Gauges::new(1)), service);
+        let mut clients =
+            [(); 2].map(|()| connect(&mut shard, &listener, poll.registry(), b"AUTH sesame\r\nSET a 1\r\n"));
+        let turn = |shard: &mut Shard| {
+            let mut tags = Vec::new();
+            shard.take_input(0, false, &mut |tag, _| {
+                tags.push(tag);
+                false
+            });
+            shard.give_output(0, usize::MAX);
+            tags
+        };
+        let mut writes = Vec::new();
+        (0..2).for_each(|index| _ = shard.slots.wake(index));
+        while writes.len() < 2 {
+            writes.extend(turn(&mut shard));
+        }
+        for (index, client) in clients.iter_mut().enumerate() {
+            let stream = &mut shard.slots.all[index].connection.as_mut().unwrap().stream;
+            let before = stream.arrived_bytes().unwrap();
+            client.write_all(b"GET b\r\n").unwrap();
+            while stream.arrived_bytes().unwrap() == before {}
+        }
+        shard.handle_input(Input::SendAway(2), poll.registry(), 0);
+        assert_eq!((turn(&mut shard), shard.departed.len()), (vec![], 0));
+
+        shard.handle_result(writes[0], Ok(Reply::One(Value::Ok).into()));
+        shard.handle_result(writes[1], Err(Failure::Unknown));
+        let reads = turn(&mut shard);
+        assert_eq!((reads.len(), shard.departed.len()), (1, 1));
+        assert!(shard.departed[0].can_read());
+        shard.handle_result(reads[0], Ok(Reply::One(Value::Ok).into()));
+        shard.handle_input(Input::SendAway(1), poll.registry(), 0);
+        turn(&mut shard);
+        assert_eq!((shard.slots.connected, shard.departed.len()), (1, 1));
     }
 
     #[test]

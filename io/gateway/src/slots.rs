@@ -8,6 +8,7 @@ use slab::Slab;
 
 use crate::bystanders::Pressing;
 use crate::connection::Connection;
+use crate::limits::BUSY_CLIENT_MS;
 
 /// A slot outlives its connection until the last result is back, so none can reach another client.
 #[derive(Default)]
@@ -59,7 +60,7 @@ pub struct Slots {
 }
 
 impl Slots {
-    pub fn insert(&mut self, connection: Connection) {
+    pub fn insert(&mut self, connection: Connection) -> usize {
         let index = self.all.insert(Slot {
             connection: Some(connection),
             serial: self.next_serial,
@@ -68,6 +69,7 @@ impl Slots {
         self.next_serial += 1;
         self.connected += 1;
         self.recount(index);
+        index
     }
 
     /// Closes a connection at once. Its slot is freed at a later visit.
@@ -78,6 +80,26 @@ impl Slots {
         }
         self.recount(index);
         self.wake(index);
+    }
+
+    /// Takes a connection out, for another thread.
+    pub fn take(&mut self, index: usize) -> Option<Connection> {
+        self.all[index].connection.take().inspect(|_| self.connected -= 1)
+    }
+
+    /// Has up to so many connections leave. The busy ones are shared out as evenly as the idle ones.
+    pub fn send_away(&mut self, count: usize, now_ms: Millis) {
+        let free = self.all.iter_mut().filter_map(|(index, slot)| Some((index, slot.connection.as_mut()?)));
+        let mut free = Vec::from_iter(free.filter(|(_, connection)| connection.may_leave()));
+        free.sort_by_key(|(_, it)| !it.has_sent_since(now_ms.saturating_sub(BUSY_CLIENT_MS)));
+        let (all, mut leaving) = (free.len(), Vec::new());
+        for (place, (index, connection)) in free.into_iter().enumerate() {
+            if (place * count + all / 2) / all < ((place + 1) * count + all / 2) / all {
+                connection.begin_leaving(now_ms);
+                leaving.push(index);
+            }
+        }
+        leaving.into_iter().for_each(|index| _ = self.wake(index));
     }
 
     /// Brings the totals up to date with one slot.

@@ -113,6 +113,7 @@ impl Stats {
             .field("maxclients", serving.max_clients)
             .field("clients_without_login", shards.anonymous)
             .field("client_buffered_bytes", shards.buffered_bytes)
+            .field("threads_in_use", gauges.threads_in_use.load(std::sync::atomic::Ordering::Relaxed))
             .field("clients_in_line", shards.queued)
             .field("line_wait_ms", shards.queue_wait_ms);
         if let Some([user_s, system_s, resident_bytes]) = process_usage() {

@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use countersign_dispatcher::Dispatcher;
-use countersign_net::Network;
+use countersign_net::{Network, thread_time};
 use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_types::disk::DiskError;
@@ -20,7 +20,8 @@ use mio::Waker;
 
 use crate::gauges::Gauges;
 use crate::limits::{DIVIDED_TURN_MS, MAX_CONNECTIONS, SWEEP_EVERY_MS, WRITES_IN_A_ROW};
-use crate::shard::{Input, Shard};
+use crate::shard::{Input, Moving, Shard};
+use crate::spread::Effort;
 
 /// While writes wait for the access log. That is about as long as a sync takes.
 const ASK_LOG_EVERY: Duration = Duration::from_millis(1);
@@ -29,14 +30,18 @@ const PREFETCHED_RESULTS: usize = 8;
 /// For the commands of no connection. It names a slot that cannot exist.
 const UNOWNED_TAG: u64 = (MAX_CONNECTIONS as u64) << u32::BITS;
 
-/// The gateway's end. The thread ends when this is dropped.
-pub struct Handle {
-    inputs: Sender<Input>,
+/// The way to another loop. A thread ends when the gateway's is dropped.
+pub struct Handle<T = Input> {
+    inputs: Sender<T>,
     waker: Arc<Waker>,
 }
 
-impl Handle {
-    pub fn send(&self, input: Input) {
+impl<T> Handle<T> {
+    pub fn new(inputs: Sender<T>, network: &Network) -> Self {
+        Self { inputs, waker: network.waker() }
+    }
+
+    pub fn send(&self, input: T) {
         // A thread ends early only for a cause that stops the gateway too, and it wakes at its next tick in any case.
         let _ = (self.inputs.send(input), self.waker.wake());
     }
@@ -48,8 +53,12 @@ pub struct Thread {
     dispatcher: Dispatcher,
     shard: Shard,
     gauges: Arc<Gauges>,
+    gateway: Handle<Box<Moving>>,
     started: Instant,
     next_sweep_ms: Millis,
+    /// The time of the last sweep, how long the thread had run by then, and its turns since.
+    swept: (Instant, Duration),
+    turns: u32,
 }
 
 impl Thread {
@@ -59,20 +68,25 @@ impl Thread {
         router: Router,
         service: Service,
         gauges: Arc<Gauges>,
+        gateway: Handle<Box<Moving>>,
     ) -> io::Result<Handle> {
-        let ((inputs, inbox), waker) = (mpsc::channel(), network.waker());
+        let (inputs, inbox) = mpsc::channel();
+        let handle = Handle::new(inputs, &network);
         let mut thread = Self {
             number,
             network,
             dispatcher: Dispatcher::new(router, u64::from_le_bytes(countersign_credentials::random())),
             shard: Shard::new(number, gauges.clone(), service),
             gauges,
+            gateway,
+            swept: (Instant::now(), Duration::ZERO),
+            turns: 0,
             started: Instant::now(),
             next_sweep_ms: countersign_net::now().steady_ms,
         };
         thread.dispatcher.is_on_call = number == 0;
         std::thread::Builder::new().name("clients".into()).spawn(move || while thread.turn(&inbox) {})?;
-        Ok(Handle { inputs, waker })
+        Ok(handle)
     }
 
     /// Returns whether to go on.
@@ -88,16 +102,23 @@ impl Thread {
         self.shard.note_time(now.steady_ms, self.network.events_since_ms());
         loop {
             match inbox.try_recv() {
-                Ok(input) => self.shard.handle_input(input, self.network.registry(), now.steady_ms),
+                Ok(input) => {
+                    if let Input::Moved(moving) = &input {
+                        self.dispatcher.router.raise_stamp(moving.stamp);
+                    }
+                    self.shard.handle_input(input, self.network.registry(), now.steady_ms)
+                }
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => return false,
             }
         }
+        self.turns += 1;
         if now.steady_ms >= self.next_sweep_ms {
             self.shard.service.lag_ms =
                 (self.shard.service.lag_ms / 2).max(now.steady_ms - self.next_sweep_ms);
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
-            self.shard.sweep(now.steady_ms, |tag| self.dispatcher.is_in_doubt(now, tag));
+            let effort = self.take_effort();
+            self.shard.sweep(now.steady_ms, effort, |tag| self.dispatcher.is_in_doubt(now, tag));
             self.dispatcher.forsake(now, |tag| self.shard.has_hung_up(tag));
             self.dispatcher.router.share_among(self.gauges.threads_in_use.load(Relaxed));
             self.gauges.post_routing(self.number, &self.dispatcher, &mut self.shard.latencies);
@@ -124,8 +145,26 @@ impl Thread {
             self.hand_out_results(now);
             self.shard.give_output(now.steady_ms, if is_divided { WRITES_IN_A_ROW } else { usize::MAX });
             if self.shard.unwritten() == 0 {
+                self.see_off();
                 self.shard.end_turn(now.steady_ms, !self.dispatcher.transactions().is_idle());
                 return Ok(());
+            }
+        }
+    }
+
+    fn take_effort(&mut self) -> Effort {
+        let (then, before) = std::mem::replace(&mut self.swept, (Instant::now(), thread_time()));
+        let work = self.swept.1.saturating_sub(before);
+        let busy_percent = (100.0 * work.div_duration_f32(self.swept.0 - then)) as usize;
+        Effort { busy_percent, turn: work / std::mem::take(&mut self.turns) }
+    }
+
+    /// They go by way of the gateway, so that they reach no thread ahead of its news of the users. They are there before this
+    /// thread's counts miss them.
+    fn see_off(&mut self) {
+        for mut connection in self.shard.departed.drain(..) {
+            if self.network.registry().deregister(&mut connection.stream.socket).is_ok() {
+                self.gateway.send(Box::new(Moving { connection, stamp: self.dispatcher.router.stamp() }));
             }
         }
     }

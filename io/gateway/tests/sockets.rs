@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use countersign_credentials::{Credentials, write_private};
-use countersign_gateway::{Config, Gateway, GatewayError, TlsFiles, User, users};
+use countersign_gateway::{Config, Gateway, GatewayError, Threads, TlsFiles, User, users};
 use countersign_memory::MemoryDisk;
 use countersign_net::Network;
 use countersign_router::Router;
@@ -29,8 +29,7 @@ fn plain_config() -> Config {
         listen: ([127, 0, 0, 1], 0).into(),
         users,
         tls: None,
-        threads: 3,
-        spare_threads: 0,
+        threads: Threads::exactly(3),
         access: Default::default(),
     }
 }
@@ -246,6 +245,45 @@ fn all_threads_share_cursors_and_hear_of_new_users_and_of_a_stop() {
     served.wait_for_info("connected_clients", |count| count > clients.len() + streams.len());
     served.stop();
     assert!(streams.into_iter().all(|stream| read_all(stream).is_empty()));
+}
+
+#[test]
+fn clients_that_change_threads_keep_their_order_and_their_watches() {
+    let cluster = small_cluster();
+    let served = Served::start(&cluster, Config { threads: Threads::for_cores(6), ..plain_config() });
+    let first_threads: Vec<_> = (0..16).map(|_| served.client()).collect();
+    let (mut watcher, mut stream) = (served.client(), served.raw(format!("AUTH {PASSWORD}\r\n")));
+    watcher.insist(&["SET", "watched", "1"]);
+    watcher.insist(&["WATCH", "watched"]);
+    served.wait_for_info("threads_in_use", |count| count == 2);
+    drop(first_threads);
+
+    // It is always owed replies, and every other write ends within a request.
+    let (replies, is_done) = (stream.try_clone().unwrap(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let counting = scope.spawn(|| {
+            let mut count = 0;
+            while !is_done.load(Ordering::Relaxed) {
+                for part in ["INCR n\r\nIN", "CR n\r\n"] {
+                    stream.write_all(part.as_bytes()).unwrap();
+                    thread::sleep(Duration::from_millis(2));
+                }
+                count += 2;
+            }
+            stream.write_all(b"QUIT\r\n").unwrap();
+            count
+        });
+        served.wait_for_info("threads_in_use", |count| count == 1);
+        is_done.store(true, Ordering::Relaxed);
+        let counts = String::from_iter((1..=counting.join().unwrap()).map(|count| format!(":{count}\r\n")));
+        assert_eq!(read_all(replies), format!("+OK\r\n{counts}+OK\r\n"));
+    });
+    served.client().insist(&["SET", "watched", "2"]);
+    watcher.insist(&["MULTI"]);
+    watcher.insist(&["SET", "watched", "3"]);
+    watcher.insist(&["EXEC"]);
+    assert_eq!(watcher.insist(&["GET", "watched"]), Reply::bulk("2"));
+    served.stop();
 }
 
 #[test]

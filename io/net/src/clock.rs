@@ -20,6 +20,11 @@ pub(crate) fn steady_ms() -> Millis {
     since_boot().saturating_sub(*STARTED).as_millis() as Millis
 }
 
+/// How long the calling thread has run.
+pub fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 /// How long the calling thread has been ready to run and waited for a core, if the system tells.
 pub(crate) fn waited_for_core() -> Option<Duration> {
     // Opening it takes three times as long as reading it.

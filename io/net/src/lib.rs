@@ -37,7 +37,7 @@ mod strangers;
 mod stream;
 mod tls;
 
-pub use clock::now;
+pub use clock::{now, thread_time};
 pub use error::LinkError;
 pub use greeting::Refusal;
 pub use knock::knock;

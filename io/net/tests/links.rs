@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use countersign_net::{Heard, LinkError, Network, Observer, Refusal, SEATS};
+use countersign_net::{Heard, LinkError, Network, Observer, Refusal, SEATS, thread_time};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
@@ -173,10 +173,6 @@ fn filled<T>(byte: u8, bytes: usize) -> Packed<T> {
     let mut packed = Packed::default();
     packed.extend_encoded(&vec![byte; bytes]);
     packed
-}
-
-fn thread_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
 fn ping(nonce: u64) -> HealthMessage {

@@ -123,10 +123,7 @@ impl Supervisor {
         if role == Role::Node {
             argv.extend(["--memory".to_owned(), memory_bytes.to_string()]);
         } else if role == Role::Router && routers > 1 {
-            argv.extend([
-                "--threads".to_owned(),
-                countersign_gateway::Config::default_threads(routers).to_string(),
-            ]);
+            argv.extend(["--threads".to_owned(), countersign_gateway::Threads::each_of(routers).to_string()]);
         } else if let Some(index) = charter.feeders.iter().position(|&id| charter.name(id) == name) {
             argv.extend(["--share".to_owned(), format!("{}/{}", index + 1, charter.feeders.len())]);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use countersign_gateway::access::AccessLog;
-use countersign_gateway::{Config, Gateway, MAX_THREADS, TlsFiles, users};
+use countersign_gateway::{Config, Gateway, MAX_THREADS, Threads, TlsFiles, users};
 use countersign_net::now;
 use countersign_router::Router;
 use countersign_types::Role;
@@ -30,7 +30,7 @@ pub struct Args {
     /// The users who may log in. SIGHUP reads it again
     #[arg(long, value_name = "FILE")]
     pub users: PathBuf,
-    /// Threads that serve clients [default: a third of the cores, and at most 4. Up to twice as many take clients if each has over 512]
+    /// Threads that serve clients [default: as many as the load calls for, up to two thirds of the cores]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS as i64))]
     pub threads: Option<u8>,
     /// Log each key that is written or deleted, with its user, ONCE id and outcome, and refuse writes that cannot be logged. Logins and refusals are always logged
@@ -60,11 +60,10 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     super::memory::keep_freed_memory();
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
     let mut readiness = Readiness::start(&args.process.probes)?;
-    let threads = args.threads.map_or_else(|| Config::default_threads(1), usize::from);
-    let spare_threads = if args.threads.is_none() { threads } else { 0 };
+    let threads = args.threads.map_or_else(Threads::default, |count| Threads::exactly(count.into()));
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
     let access = AccessLog::new(log, args.log_writes);
-    let config = Config { listen: args.listen, users, tls, threads, spare_threads, access };
+    let config = Config { listen: args.listen, users, tls, threads, access };
     let (start, disk) = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
     let mut own_charter = super::OwnCharter::keep(&args.process.folder, &start)?;

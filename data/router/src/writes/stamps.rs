@@ -40,6 +40,11 @@ impl Router {
         self.chain.note_head(now, from, head, out);
     }
 
+    /// The highest that has been confirmed to it.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
     /// Every write that it seals from now on gets a higher stamp than this.
     #[inline]
     pub fn raise_stamp(&mut self, stamp: Stamp) {

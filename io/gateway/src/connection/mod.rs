@@ -1,5 +1,6 @@
 //! One client's socket and RESP session, from the first byte to a clean close.
 
+mod moving;
 mod stopping;
 mod waits;
 
@@ -12,6 +13,7 @@ use countersign_types::Millis;
 
 use crate::gauges::Counts;
 use crate::limits::{HANDSHAKE_BYTES, MOST_BYTES_OF_ONE_ANONYMOUS, STALLED_INPUT_MS, WRITES_PER_VISIT};
+use moving::Stay;
 use stopping::LastByte;
 use waits::Waits;
 
@@ -58,6 +60,7 @@ pub struct Connection {
     /// When it was told to [stop](Connection::stop).
     stopping_ms: Option<Millis>,
     last_byte: LastByte,
+    stay: Stay,
     /// Whether it is to close soon after its replies have arrived, though its client may not have read them.
     pub is_hurried: bool,
 }
@@ -82,11 +85,16 @@ impl Connection {
             waits: Waits::default(),
             stopping_ms: None,
             last_byte: LastByte::Kept,
+            stay: Stay::Free,
             is_hurried: false,
         }
     }
 
     pub fn can_read(&self) -> bool {
+        self.has_room_for_input() && !self.is_leaving()
+    }
+
+    fn has_room_for_input(&self) -> bool {
         match self.phase {
             Phase::Open => self.takes_input() && self.has_input() && self.session.wanted_bytes() > 0,
             Phase::Finishing | Phase::Lingering { .. } => self.stream.is_readable() && !self.has_ended,
@@ -242,7 +250,8 @@ impl Connection {
         self.trusted_ms = self.session.trusted_ms().unwrap_or(self.trusted_ms);
         self.note_fetching(now_ms);
         self.expire(counts, now_ms);
-        self.is_closed()
+        self.gives_up_leaving(now_ms)
+            || self.is_closed()
             || busy
             || self.can_read_ahead(now_ms)
             || self.stopping_ms.is_some()

@@ -33,7 +33,7 @@ impl Connection {
         {
             self.session.time_backlog(None, false);
         }
-        self.waits.ready_ms = self.can_read().then(|| self.waits.ready_ms.unwrap_or(since_ms));
+        self.waits.ready_ms = self.has_room_for_input().then(|| self.waits.ready_ms.unwrap_or(since_ms));
     }
 
     /// What becomes of the next input, and when its time began.

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::{Millis, Role};
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::limits::*;
 
@@ -105,7 +104,7 @@ pub(super) struct Stopwatch {
 
 impl Stopwatch {
     fn lap(&mut self) -> Duration {
-        let thread_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let thread_time = crate::thread_time();
         thread_time.saturating_sub(std::mem::replace(&mut self.thread_time, thread_time))
     }
 
