@@ -49,6 +49,11 @@ impl AdmissionQueue {
         self.waiters.push_back(Waiter { slot, since_ms: now_ms });
     }
 
+    /// The slot that has so many `ahead` of it.
+    pub fn peek(&self, ahead: usize) -> Option<usize> {
+        self.waiters.get(ahead).map(|waiter| waiter.slot)
+    }
+
     pub fn pop(&mut self) -> Option<Waiter> {
         self.waiters.pop_front()
     }

@@ -339,6 +339,7 @@ impl Shard {
         let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
         let until = self.is_contended.then(|| Instant::now() + READING_TIME_PER_TURN);
         for visit in 0..visits {
+            self.slots.prefetch(visit == 0, |ahead| self.slots.to_visit.get(visit + ahead).copied());
             self.begin_visit(self.slots.to_visit[visit], until, now_ms, submit);
         }
         self.visits = visits;
@@ -385,7 +386,8 @@ impl Shard {
     pub fn give_output(&mut self, now_ms: Millis, most: usize) {
         let (visits, mut until) = (self.visits.min(most), None);
         self.visits -= visits;
-        for _ in 0..visits {
+        for visit in 0..visits {
+            self.slots.prefetch(visit == 0, |ahead| self.slots.to_visit.get(ahead).copied());
             if let Some(index) = self.slots.to_visit.pop_front() {
                 self.drain(index, &mut until);
                 self.write(index, now_ms);
@@ -578,6 +580,7 @@ impl Shard {
             if bytes >= ADMITTED_BYTES_PER_TURN || self.admission.is_empty() || self.is_over(&mut until) {
                 return;
             }
+            self.slots.prefetch(bytes == 0, |ahead| self.admission.peek(ahead));
             let Some(Waiter { slot, .. }) = self.admission.pop_timely(now_ms) else { return };
             self.slots.unqueue(slot);
             bytes += self.read(slot, Admission::Admit, READ_BYTES);

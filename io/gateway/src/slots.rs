@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_resp::Closed;
-use countersign_types::Millis;
+use countersign_types::{Millis, prefetch};
 use slab::Slab;
 
 use crate::bystanders::Pressing;
@@ -152,6 +152,19 @@ impl Slots {
         let mut ranked: Vec<_> = self.all.iter().filter_map(rank).collect();
         ranked.sort_unstable();
         ranked.into_iter().skip(keep).map(|(.., index)| index).collect()
+    }
+
+    /// Asks for the memory of the connections that come after the present one, which `ahead` gives by their distance from it.
+    /// Hundreds of system calls have passed since their last visits.
+    #[inline]
+    pub fn prefetch(&self, is_first: bool, ahead: impl Fn(usize) -> Option<usize>) {
+        prefetch::rolling(is_first, 2, |places, depth| {
+            match ahead(places).and_then(|index| self.all.get(index)) {
+                Some(slot) if depth == 0 => prefetch::value(slot),
+                Some(Slot { connection: Some(connection), .. }) => connection.session.prefetch(None),
+                _ => {}
+            }
+        });
     }
 
     /// Notes that a slot has left its queue, and lists it for a visit.
