@@ -41,6 +41,10 @@ const ROUTER_PURGE_DELAY_MS: c_long = 60_000;
 /// The allocator grows by pieces of this size, and one is kept ready once the node has shown itself to be busy.
 const GROWTH_BYTES: usize = 32 << 20;
 const BUSY_BYTES: usize = 96 << 20;
+const BUSY_ROUTER_BYTES: usize = 48 << 20;
+/// It keeps blocks of each of these sizes in pieces of their own, of which so much is kept ready.
+const BLOCK_BYTES: [usize; 4] = [8 << 10, 64 << 10, 256 << 10, 1 << 20];
+const READY_BYTES: usize = 8 << 20;
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const NEAR_WATCH_EVERY: Duration = Duration::from_millis(10);
 
@@ -88,9 +92,16 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
 }
 
 /// For a router, whose buffers come and go with its load. By default they would go back to the kernel within seconds.
-pub fn keep_freed_memory() {
+pub fn keep_memory_ready() -> io::Result<()> {
     option_set(sys::mi_option_purge_delay, ROUTER_PURGE_DELAY_MS);
     mimalloc::collect(true);
+    let watch = || loop {
+        if resident_pages().unwrap_or(0) * rustix::param::page_size() >= BUSY_ROUTER_BYTES {
+            touch_next_blocks();
+        }
+        thread::sleep(WATCH_EVERY);
+    };
+    thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
 /// Gives back what the calling thread has freed, or others have for it, if the node has been near its setting since the last
@@ -116,16 +127,29 @@ fn watch(memory_bytes: usize, resident_pages: impl Fn() -> Option<usize>) {
             TIMES_NEAR.fetch_add(is_urgent.into(), Ordering::Relaxed);
             mimalloc::collect(true);
         } else if memory_bytes >= HUGE_PAGES_FROM_BYTES
-            && (BUSY_BYTES..most_bytes - 2 * GROWTH_BYTES).contains(&resident_bytes)
+            && (BUSY_BYTES..most_bytes - 3 * GROWTH_BYTES).contains(&resident_bytes)
         {
-            // The first use of a huge page can take a virtual machine 6 ms, so this thread comes before the event loop.
-            // This is the lowest free piece, which the allocator hands out next. Mostly it is ready already.
-            let mut piece = Box::<[u8]>::new_uninit_slice(GROWTH_BYTES);
-            piece.iter_mut().step_by(HUGE_PAGE_BYTES / 2).for_each(|byte| _ = byte.write(0));
-            black_box(piece);
+            touch_next(GROWTH_BYTES, GROWTH_BYTES);
+            touch_next_blocks();
         }
         thread::sleep(if is_near { NEAR_WATCH_EVERY } else { WATCH_EVERY });
     }
+}
+
+/// The first use of a huge page can take a virtual machine 7 ms or more, so another thread comes before the event loop.
+/// `journal/decisions/first-touches.md` has the figures.
+fn touch_next_blocks() {
+    BLOCK_BYTES.into_iter().for_each(|block_bytes| touch_next(READY_BYTES, block_bytes));
+}
+
+/// Touches the lowest free memory for blocks of this size, which the allocator hands out next. Mostly it is ready already.
+fn touch_next(bytes: usize, block_bytes: usize) {
+    let touched = |_| {
+        let mut block = Box::<[u8]>::new_uninit_slice(block_bytes);
+        block.iter_mut().step_by(HUGE_PAGE_BYTES / 2).for_each(|byte| _ = byte.write(0));
+        block
+    };
+    black_box(Vec::from_iter((0..bytes / block_bytes).map(touched)));
 }
 
 fn resident_pages() -> Option<usize> {

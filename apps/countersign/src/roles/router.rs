@@ -57,7 +57,7 @@ impl TlsArgs {
 }
 
 pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
-    super::memory::keep_freed_memory();
+    super::memory::keep_memory_ready()?;
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
     let mut readiness = Readiness::start(&args.process.probes)?;
     let threads = args.threads.map_or_else(Threads::default, |count| Threads::exactly(count.into()));
