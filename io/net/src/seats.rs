@@ -237,21 +237,22 @@ impl Seat {
         self.shared.due_ms.load(Relaxed)
     }
 
-    /// Whether the loop may wait. If so, its poller has an event once there is more for it, and it must then [`Self::rise`].
-    pub fn may_wait(&self, now_ms: Millis) -> bool {
+    /// Whether the loop may wait that long. If so, its poller has an event once there is more for it, and it must then
+    /// [`Self::rise`].
+    pub fn may_wait(&self, wait: Duration, now_ms: Millis) -> bool {
         let (shared, own) = (&self.shared, 1 << self.number);
         let mut watch = lock(&shared.watch);
         // A loop that leaves mail later finds it waiting.
-        if self.is_busy || !lock(&shared.places[self.number].mail).is_empty() {
-            return false;
-        }
+        let waits = !wait.is_zero() && !self.is_busy && lock(&shared.places[self.number].mail).is_empty();
         let expects = now_ms < self.expects_until_ms;
-        if expects || watch.waiting & 1 << watch.keeper == 0 {
+        // An idle keeper would wake for each packet, which the others' rounds are there to save.
+        let is_keeper_idle = watch.waiting & !watch.expectant & 1 << watch.keeper != 0;
+        if expects && (waits || is_keeper_idle) {
             shared.hand_over(&mut watch, self.number);
         }
-        watch.waiting |= own;
-        watch.expectant |= if expects { own } else { 0 };
-        true
+        watch.waiting |= if waits { own } else { 0 };
+        watch.expectant |= if waits && expects { own } else { 0 };
+        waits
     }
 
     /// Ends a wait. The loop's turn may be long, so one that still waits for an answer watches the links meanwhile.
