@@ -1,6 +1,6 @@
 # A router's spare threads
 
-> **Speed and scale.** A router has as many threads again, which take clients only once each of the others has 512. The peak of 2,048 pooled connections doubles. Payments from as many cost a fifth more CPU.
+> **Speed and scale.** A router has as many threads again, which take clients only once each of the others has 512. The peak of 2,048 pooled connections doubles. Payments from as many cost a fifth more CPU. **Later reversed.** [Threads by load](threads-by-load.md).
 
 **Problem.** Three nodes on six cores served under 100,000 a second to 2,048 connections with one request each, while half the cores idled. The router's two threads were full. In a profile, 14 of their 22 µs were the kernel's sending and receiving, which such clients cannot share.
 
