@@ -112,6 +112,7 @@
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
 - [Prefetches that the processor drops](decisions/dropped-prefetches.md). Our bursts of prefetches mostly did nothing. A node now asks for each copy a few calls ahead, in four steps.
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
+- [The stalls under `realistic`](decisions/first-touches.md). Four in five long turns were a loop's first use of a huge page. Another thread now comes first for every size of block, in routers too.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Keeping new locks only in a hash table](decisions/hashed-locks.md). Rejected: the trees of locks were a seventh of a node's profile, and taking them out gained nothing.
@@ -126,9 +127,10 @@
 - [Rounds](decisions/rounds.md). A loop that many links keep busy sleeps on the clock between turns, for as long as the round trip or its wait for a core calls for. A cell of 16 nodes holds about 100,000 a second near 10 ms, where it held 60,000. **Not met:** the aim was 210,000, and `realistic` and three nodes gain nothing.
 - [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.
 - [Separate cores for busy loops](decisions/separate-cores.md). A busy loop claims a core.
+- [A router's threads share their links](decisions/shared-links.md). Any number of threads has one link to each node, and no thread for it. In a cell that saves a seventh of all packets, and no time. **Not met:** the aims were 210,000 and 240,000 a second within 10 ms, and a peak of 300,000. Clients' sockets stand in the way.
 - [Snapshots and slow leaders](decisions/snapshots-and-slow-leaders.md). In a large cluster, slow nodes hold first and may pause for longer. That cures staged failures on 12 nodes, and has not run at full size.
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
-- [A router's spare threads](decisions/spare-threads.md). A router has as many threads again, which take clients only once each of the others has 512. The peak of 2,048 pooled connections doubles. Payments from as many cost a fifth more CPU.
+- [A router's spare threads](decisions/spare-threads.md). A router has as many threads again, which take clients only once each of the others has 512. The peak of 2,048 pooled connections doubles. Payments from as many cost a fifth more CPU. **Later reversed.** Threads by load.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
 - [Stream, stage, and then verify](decisions/staged-and-streamed.md). A ledger is copied three times as fast, for under two fifths of the CPU. Clients' p99 stays within twice the usual only while cores are to spare.
 - [The stalls under payments were the generator's](decisions/stalls-under-payments.md). `bench` began its schedule before its 2,000 connections had logged in, and a busy router took seconds to work that backlog off. It now connects first. Processes also enlarge their table of descriptors at their start.
@@ -138,6 +140,7 @@
 - [The log on `io_uring`](decisions/the-log-on-a-ring.md). Rejected: on ext4 a submission blocks for as long as the disk hangs, and the form that cannot block is a thread again. `RWF_DSYNC`, no gap and a short slice did not raise a rate either.
 - [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
 - [What the slowest requests wait for](decisions/the-tail.md). Background work rests, and no longer yields. Idle priority and short turns of the router were tried.
+- [A router's threads follow its load](decisions/threads-by-load.md). A router takes another thread while one is full and has long turns, and gives it up afterwards. Connections change threads between two requests. The spare threads are gone.
 
 ## Decisions: storage
 

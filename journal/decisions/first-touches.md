@@ -23,3 +23,7 @@ No loop waited for a lock or a disk. The guest gives free memory back to its hos
 | No huge pages | The peak fell from 142 and 134 thousand a second to 125 and 116 |
 | Have the kernel fill the allocator's whole range | Not built. It needs `unsafe`, and would take back what was given up on purpose |
 | **Every 50 ms, take and touch 8 MiB of blocks of each of four sizes** | Chosen. A busy process holds up to 32 MiB more. A node stops 96 MiB short of where it gives memory back |
+
+## What is not shown
+
+The one comparison of p99 [was spoiled by its host](threads-by-load.md#measurements). And on a quiet guest [such pages stood out in only one trace of three](a-payments-time.md), so they may not be all of the stalls.

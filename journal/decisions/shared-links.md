@@ -36,7 +36,7 @@ A thread that finds the links in use leaves word, and the one that has them goes
 
 ## Measurements
 
-An idle 32-vCPU AMD guest ran each cluster three times, and its router was started again for each variant. Trials took 1.5 s. [A patch](shared-links.patch) has the switches. No request failed, and no answer was wrong.
+An idle 32-vCPU AMD guest ran each cluster three times, and its router was started again for each variant. Trials took 1.5 s. [A patch](shared-links.patch) gives threads their own links again. No request failed, and no answer was wrong.
 
 The cell has 16 nodes and the router on 12 cores, data in memory, and 1,000 connections that send plain values one by one. Packets include the clients' two.
 

@@ -20,12 +20,12 @@ pub(crate) const FULL_SWEEPS: u32 = 2;
 pub(crate) const CALM_PERCENT: usize = 70;
 pub(crate) const SHORT_TURN: Duration = Duration::from_micros(200);
 pub(crate) const CALM_SWEEPS: u32 = 30;
-/// With less of the cores idle than the first, a further thread may take a node's. Then turns must be this long for it.
+/// With less of the cores idle than the first, a thread beyond the ready ones may take a node's. Then turns must be this long.
 pub(crate) const ROOMY_IDLE_PERCENT: usize = 225;
 pub(crate) const CROWDED_LONG_TURN: Duration = Duration::from_millis(4);
-/// With less than this idle, it gives a thread up while turns are this short.
-pub(crate) const CROWDED_IDLE_PERCENT: usize = 125;
-pub(crate) const CROWDED_SHORT_TURN: Duration = Duration::from_micros(1_500);
+/// With less than this idle it takes no such thread, and gives one up while turns are this short.
+pub(crate) const CROWDED_IDLE_PERCENT: usize = 100;
+pub(crate) const CROWDED_SHORT_TURN: Duration = Duration::from_millis(2);
 /// A connection that is to change threads is left unread for this long at most, and until the next sweep.
 pub(crate) const LEAVE_WITHIN_MS: Millis = 100;
 /// One that has sent anything within this time counts as busy.

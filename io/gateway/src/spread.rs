@@ -63,8 +63,14 @@ impl Spread {
         let busy_percent = loads.iter().map(|load| load.effort.busy_percent).sum::<usize>();
         // A quiet router is spared the asking.
         let idle_percent = if busy_percent < CALM_PERCENT { usize::MAX } else { idle_percent() };
-        let long = if idle_percent < ROOMY_IDLE_PERCENT { CROWDED_LONG_TURN } else { LONG_TURN };
-        let short = if idle_percent < CROWDED_IDLE_PERCENT { CROWDED_SHORT_TURN } else { SHORT_TURN };
+        let long = match idle_percent {
+            _ if self.in_use < self.threads.ready => LONG_TURN,
+            ..CROWDED_IDLE_PERCENT => Duration::MAX,
+            CROWDED_IDLE_PERCENT..ROOMY_IDLE_PERCENT => CROWDED_LONG_TURN,
+            _ => LONG_TURN,
+        };
+        let is_in_the_way = idle_percent < CROWDED_IDLE_PERCENT && self.in_use > self.threads.ready;
+        let short = if is_in_the_way { CROWDED_SHORT_TURN } else { SHORT_TURN };
         let is_full = |Load { clients, effort, .. }: &Load| {
             *clients > 1 && effort.busy_percent >= FULL_PERCENT && effort.turn >= long
         };
@@ -157,7 +163,9 @@ mod tests {
         assert_eq!(router.run(3.0, 25), [30; 4]);
         router.2 = 50;
         assert_eq!(router.run(3.0, 20), [60; 2]);
-        assert_eq!(router.run(3.0, 80), [40; 3]);
+        assert_eq!(router.run(3.0, 80), [60; 2], "no core is free");
+        router.2 = 150;
+        assert_eq!([router.run(3.0, 25), router.run(3.0, 80)], [vec![60; 2], vec![40; 3]]);
     }
 
     #[test]
