@@ -173,6 +173,7 @@
 - [Closing a beat without refusing a write](decisions/closing-a-beat.md). Stamps order the change feed, a closed node confirms writes in the next beat, and the first feeder fixes one cut for all.
 - [Copying a range without the event loop handling its rows](decisions/copying-ranges.md). Rows pass the event loop in bulk. **Later reversed in part.** Reading ahead gave way to short turns.
 - [Counting a restore's batches](decisions/counting-a-restores-batches.md). Each batch of a restore changes its keys' stage, so a range that goes back is noticed whatever made it do so.
+- [Deposits at size](decisions/deposits-at-size.md). A depot without an index takes a lost site's deposits on one thread. Beside a lost rack write p99 is 1.75 to 2.2 times the usual, so "at most double" is **not quite met**.
 - [Deposits for a copy that is out](decisions/deposits.md). Approvers hold the hash of what a node backs without a peer, so that failures in turn lose nothing to a liar. Why followers no longer promise before their sync.
 - [Sending entries while the leader syncs them](decisions/early-entries.md). In a small cluster, followers write an entry at once and promise it only on the leader's word. A write then waits for one sync's time, and not for two.
 - [Where a feeder's key ends](decisions/ending-a-feeders-key.md). Manifests name the keys that the charter has ended, and none of those signs a later one.

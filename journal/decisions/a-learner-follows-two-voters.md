@@ -21,11 +21,11 @@ Whatever a learner has applied, an honest voter has now passed. So it can go on 
 
 **Cost.** During a drain or a move for balance, a learner asks the follower how far it has passed, where it used to get its promise. It is one round trip further behind. No write waits for it.
 
-## 360,000 new seeds with a move
+## 480,000 new seeds with a move
 
-In all of them honest copies fail together, and deposits leave as a node's do. 2,187 stayed stopped after the revocation, which is 0.61%, and was 0.63%. Three broke a promise, for two other reasons. The older code fails two of the three as well.
+In all of them honest copies fail together, and in three quarters deposits leave as a node's do. 2,904 stayed stopped after the revocation, which is 0.61%, and was 0.63%. Five broke a promise, for two other reasons. We ran three of those on the older code, which fails two.
 
-**A voter that is removed while it is out was never told** (284467876071 and 284467919987). Its peers closed its account with the removal, and their leases then said that it knew all. Until it read the map or collected its deposits, it and a liar could give an old value to a router whose map still had it.
+**A voter that is removed while it is out was never told** (284467876071, 284467919987, 9690036267 and 9689982581). Its peers closed its account with the removal, and their leases then said that it knew all. Until it read the map or collected its deposits, it and a liar could give an old value to a router whose map still had it.
 A node now lists a peer for as long as it keeps a deposit that no copy accounts for, until 10 s after its own map has dropped that seat. Raft's test models that listing, but not its end. So a node that returns within 10 s of a repair has its pairs' reads go through the log for the rest of those. The hole is left only if both that voter and a router hear no approver for longer. To list it until approvers say that it has collected would close that too, and is not built.
 
 **A revocation can release an entry too soon** (284467935953), and that is not mended. The liar is the learner, and two voters restart. The third had been left out, and says that it has gone on without an entry before it has collected the deposit for that. With the revoked node that makes two, so a voter drops what it had promised. In this seed the entry only opens a term, but by reading a write could take its place, and so it could with five voters.

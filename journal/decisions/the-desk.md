@@ -72,7 +72,7 @@ Six nodes on four cores, with data in memory, on a machine whose 32 cores had a 
 | After, 30 members | 1.6/20; 1.0/5.6 | 5.2/39; 2.2/9.9 | 4.9/55; 2.1/12 |
 | After, 490 members | 1.0/7.0; 1.4/6.5 | 2.7/35; 2.8/26 | 2.0/23; 2.3/9.7 |
 
-The ration is gone from the medians. **That p99 at most doubles is not shown:** that held in three of these eight cases, and the script's own test failed in the second run. It needs a quiet machine.
+The ration is gone from the medians. **That p99 at most doubles is not shown:** that held in three of these eight cases, and the script's own test failed in the second run. [A quiet machine](deposits-at-size.md) has since measured it.
 In a small cluster the approvers' sync costs about half a millisecond.
 
 | `tests/bugs/slow-approver-beside-lost-rack.py` | A rack lost | And an approver's syncs take 100 ms |
@@ -95,4 +95,4 @@ So a message with its receipt costs about 35 µs, most of it in the kernel, and 
 - **A rack's 60,000 deposits a second fit.** They take a fifth of the desk, which leaves room for 23,000 messages: one from each node in 19 ms. With less load, or a quicker core, the gaps shrink by themselves. At that load on such a core, they are about what the ration was.
 - **A site's 600,000 do not.** They would take two such cores, and their 15,000 messages half of another. Writes to one range share a deposit while they wait, so it would slow them and not stop them.
 
-What stands in the way is one thread with a packet for each node. Envelopes through one forwarder for each cell would cut the messages fifteenfold and fill the parcels. Dividing the depot between threads by pair of nodes would do the rest. Neither is built.
+What stands in the way is one thread with a packet for each node. Envelopes through one forwarder for each cell would cut the messages fifteenfold and fill the parcels. Dividing the depot between threads by pair of nodes would do the rest. Neither is built, but [a cheaper deposit](deposits-at-size.md) lets one thread carry a site.
