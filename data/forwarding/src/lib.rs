@@ -9,7 +9,7 @@
 //! Each message travels in an `envelope` that only origin and node can make. So a forwarder can drop it or delay it, as the
 //! network can, and do nothing else. `dealing` gives each cell two forwarders, and `pace` times them.
 //!
-//! An origin leaves a forwarder that hangs up, is slower than the other, loses an envelope, or is outrun by a direct ping.
+//! An origin leaves a forwarder that hangs up, is far slower than the other, loses an envelope, or is outrun by a direct ping.
 //! With neither left it goes direct. `journal/decisions/forwarders.md` has the figures.
 
 mod dealing;

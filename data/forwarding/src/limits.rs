@@ -14,17 +14,22 @@ pub const FULL_BYTES: usize = 256 << 10;
 
 /// A forwarder is probed at each tick in which it is used, and otherwise this often while its cell is.
 pub const STANDBY_PROBE_TICKS: u32 = ticks(100);
-/// One that leaves a probe unanswered for this long is down.
-pub const DOWN_MS: Millis = 600;
-/// An origin leaves a cell's first forwarder if that is twice as slow as the second, and this much more.
-pub const LEAVE_MS: f32 = 20.0;
-/// It returns once the first is no slower than this.
-pub const RETURN_MS: f32 = 5.0;
-/// What a tick leaves of a forwarder's slowest answer. It fades by half in about a second.
-pub const FADE: f32 = 63.0 / 64.0;
+/// While a probe is unanswered for this long, and twice the usual time, its nodes' silence is not theirs.
+pub const OVERDUE_MS: f32 = 40.0;
+/// A forwarder's pace is a mean over about this many ticks.
+pub const MEAN_TICKS: f32 = 128.0;
+/// A wait of this long, and so many times the usual, counts in full at once. A sound machine of a full network stalls for less.
+pub const STALL_MS: f32 = 250.0;
+pub const STALL_FACTOR: f32 = 10.0;
+/// After this long it is down. With both down an origin goes direct, which leaves a request over half of its time.
+pub const DOWN_MS: Millis = 1_500;
+/// An origin leaves a cell's first forwarder if that takes so many times as long as the second and as the usual, and this much
+/// more. It returns at the second pair of figures.
+pub const LEAVE: (f32, f32) = (3.0, 20.0);
+pub const RETURN: (f32, f32) = (1.5, 5.0);
 
 /// A direct ping has outrun a forwarder this long after its answer, and once more the time that it took.
-pub const OUTRUN_TICKS: u32 = ticks(60);
+pub const OUTRUN_TICKS: u32 = ticks(500);
 /// A forwarder that has failed one node is not used for it for this long. Nor is a direct link for large requests.
 pub const SHUN_TICKS: u32 = ticks(10_000);
 

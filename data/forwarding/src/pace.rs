@@ -2,11 +2,25 @@
 //!
 //! Probes go only with traffic, and mostly in its packets. No wait counts for more than the ticks that it has lasted, so an
 //! origin that is paused blames no one.
+//!
+//! Every change of way heats more links, and so slows a network that is full. So a forwarder is judged by its mean over
+//! seconds, on which all origins agree, and by one answer only if that is very late.
 
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
 
-use crate::limits::{DOWN_MS, FADE, STANDBY_PROBE_TICKS};
+use crate::limits::*;
+
+/// A running median of all forwarders' answers.
+#[derive(Clone, Copy, Default)]
+pub struct Usual(pub f32);
+
+impl Usual {
+    fn note(&mut self, took_ms: f32) {
+        let step_ms = (self.0 + 4.0) / 64.0;
+        self.0 += (took_ms - self.0).clamp(-step_ms, step_ms);
+    }
+}
 
 #[derive(Default)]
 pub struct Pace {
@@ -14,7 +28,8 @@ pub struct Pace {
     owed: Option<(Millis, u32)>,
     /// Counts down to the time for a probe that is not on an envelope's way, or repeats another.
     rest_ticks: u32,
-    slowest_ms: f32,
+    last_ms: f32,
+    mean_ms: f32,
     has_hung_up: bool,
 }
 
@@ -31,34 +46,46 @@ impl Pace {
         is_due
     }
 
-    pub fn note_echo(&mut self, sent_ms: Millis, now_ms: Millis) {
+    pub fn note_echo(&mut self, sent_ms: Millis, now_ms: Millis, usual: &mut Usual) {
         if self.owed.is_some_and(|(since_ms, _)| sent_ms >= since_ms) {
-            self.slowest_ms = self.slowest_ms.max(self.wait_ms(now_ms) as f32);
-            (self.owed, self.has_hung_up) = (None, false);
+            (self.last_ms, self.owed, self.has_hung_up) = (self.wait_ms(now_ms), None, false);
+            usual.note(self.last_ms);
         }
     }
 
     /// It is then slow for some seconds, in case it goes again.
     pub fn note_hangup(&mut self) {
-        (self.has_hung_up, self.slowest_ms) = (true, DOWN_MS as f32);
+        (self.has_hung_up, self.mean_ms) = (true, self.mean_ms.max(STALL_MS));
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, now_ms: Millis, usual: Usual) {
         self.owed.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_add(1));
         self.rest_ticks = self.rest_ticks.saturating_sub(1);
-        // Without the floor it would end as a subnormal number, which is slow to multiply.
-        self.slowest_ms = (self.slowest_ms * FADE).max(0.1);
-    }
-
-    fn wait_ms(&self, now_ms: Millis) -> Millis {
-        let wait_ms =
-            |(since_ms, ticks): (Millis, u32)| (now_ms - since_ms).min(Millis::from(ticks.max(1)) * TICK_MS);
-        self.owed.map_or(0, wait_ms).min(DOWN_MS)
-    }
-
-    /// Its slowest recent answer, or the present wait for one. `None` if it is down.
-    pub fn lag_ms(&self, now_ms: Millis) -> Option<f32> {
         let wait_ms = self.wait_ms(now_ms);
-        (!self.has_hung_up && wait_ms < DOWN_MS).then(|| self.slowest_ms.max(wait_ms as f32))
+        // Without the floor it would end as a subnormal number, which is slow to work with.
+        self.mean_ms += (self.last_ms.max(wait_ms).max(0.1) - self.mean_ms) / MEAN_TICKS;
+        if wait_ms >= STALL_MS + STALL_FACTOR * usual.0 {
+            self.mean_ms = self.mean_ms.max(wait_ms);
+        }
+    }
+
+    fn wait_ms(&self, now_ms: Millis) -> f32 {
+        let wait_ms = |(since_ms, ticks): (Millis, u32)| {
+            now_ms.saturating_sub(since_ms).min(Millis::from(ticks.max(1)) * TICK_MS)
+        };
+        self.owed.map_or(0, wait_ms).min(DOWN_MS) as f32
+    }
+
+    pub fn is_down(&self, now_ms: Millis) -> bool {
+        self.has_hung_up || self.wait_ms(now_ms) >= DOWN_MS as f32
+    }
+
+    pub fn is_overdue(&self, now_ms: Millis, usual: Usual) -> bool {
+        self.wait_ms(now_ms) >= OVERDUE_MS + 2.0 * usual.0
+    }
+
+    /// The present wait counts against a forwarder that an origin would change to, and not against the one that it uses.
+    pub fn lag_ms(&self, is_used: bool, now_ms: Millis) -> f32 {
+        if is_used { self.mean_ms } else { self.mean_ms.max(self.wait_ms(now_ms)) }
     }
 }

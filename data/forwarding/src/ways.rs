@@ -13,7 +13,7 @@ use crate::Arrival;
 use crate::dealing::{Pair, deal};
 use crate::envelope::{Due, Label, Order, Sealer};
 use crate::limits::*;
-use crate::pace::Pace;
+use crate::pace::{Pace, Usual};
 use crate::post::Post;
 
 /// To one node.
@@ -36,16 +36,16 @@ struct Way {
 }
 
 impl Way {
-    fn choose(&self, paces: &[Pace], now_ms: Millis) -> Option<ProcessId> {
+    fn choose(&self, paces: &[Pace], usual: Usual, now_ms: Millis) -> Option<ProcessId> {
         let usable = |at: usize| {
             let forwarder = *self.pair.get(at).filter(|_| self.shunned_ticks[at] == 0)?;
-            Some((forwarder, paces[usize::from(forwarder.0)].lag_ms(now_ms)?))
+            let pace = Some(&paces[usize::from(forwarder.0)]).filter(|pace| !pace.is_down(now_ms))?;
+            Some((forwarder, pace.lag_ms(self.via == Some(forwarder), now_ms)))
         };
         match (usable(0), usable(1)) {
             (Some((first, first_ms)), Some((second, second_ms))) => {
-                let bearable_ms =
-                    if self.via == Some(second) { second_ms + RETURN_MS } else { 2.0 * second_ms + LEAVE_MS };
-                Some(if first_ms <= bearable_ms { first } else { second })
+                let (factor, more_ms) = if self.via == Some(second) { RETURN } else { LEAVE };
+                Some(if first_ms <= factor * second_ms.max(usual.0) + more_ms { first } else { second })
             }
             (first, second) => first.or(second).map(|(forwarder, _)| forwarder),
         }
@@ -74,6 +74,7 @@ pub struct Ways {
     /// Both by [`ProcessId`], and empty until it first has forwarders.
     ways: Vec<Way>,
     paces: Vec<Pace>,
+    usual: Usual,
     post: Post,
     probed: Vec<ProcessId>,
     broken: Vec<ProcessId>,
@@ -95,6 +96,7 @@ impl Ways {
             dealt: None,
             ways,
             paces,
+            usual: Usual::default(),
             post,
             probed,
             broken,
@@ -128,6 +130,11 @@ impl Ways {
         self.ways.get(usize::from(node.0))?.via
     }
 
+    /// Whether the node's forwarder is late itself. Pinging its nodes would then only add packets, and they are not to blame.
+    pub fn is_held_up(&self, node: ProcessId, now: Now) -> bool {
+        self.via(node).is_some_and(|via| self.paces[usize::from(via.0)].is_overdue(now.steady_ms, self.usual))
+    }
+
     /// Whether large requests are to be kept from the node's forwarder, where a whole cell's small ones would wait behind them.
     #[inline]
     pub fn is_bypassed(&self, node: ProcessId) -> bool {
@@ -147,7 +154,7 @@ impl Ways {
 
     fn review(&mut self, node: ProcessId, now: Now) {
         let way = &mut self.ways[usize::from(node.0)];
-        let via = way.choose(&self.paces, now.steady_ms);
+        let via = way.choose(&self.paces, self.usual, now.steady_ms);
         if via != way.via {
             way.begin();
             if std::mem::replace(&mut way.via, via).is_some() {
@@ -163,7 +170,7 @@ impl Ways {
     }
 
     pub fn handle_tick(&mut self, now: Now) {
-        self.paces.iter_mut().for_each(Pace::tick);
+        self.paces.iter_mut().for_each(|pace| pace.tick(now.steady_ms, self.usual));
         for way in &mut self.ways {
             let [first, second] = &mut way.shunned_ticks;
             for ticks in [first, second, &mut way.closed_ticks].into_iter().chain(&mut way.outrun_ticks) {
@@ -219,7 +226,7 @@ impl Ways {
             }
             ForwardMessage::Echo(sent_ms) => {
                 let pace = self.paces.get_mut(usize::from(from.0));
-                pace.into_iter().for_each(|pace| pace.note_echo(sent_ms, now.steady_ms));
+                pace.into_iter().for_each(|pace| pace.note_echo(sent_ms, now.steady_ms, &mut self.usual));
             }
             _ => {}
         }

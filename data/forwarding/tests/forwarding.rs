@@ -265,13 +265,29 @@ fn a_node_that_has_forgotten_the_origin_is_heard_again() {
 fn a_slow_forwarder_is_left_until_it_has_long_been_quick() {
     let mut rig = Rig::new();
     rig.stalled = vec![rig.pair[0]];
-    rig.wait(60);
+    rig.wait(200);
+    assert_eq!((rig.way(), rig.ways.is_held_up(NODE, rig.now)), (Some(0), true), "a moment's delay");
+    rig.wait(100);
     assert_eq!((rig.way(), rig.ways.take_broken().contains(&NODE)), (Some(1), true));
     rig.stalled.clear();
     rig.wait(1_000);
     assert_eq!(rig.way(), Some(1));
-    rig.wait(5_000);
+    rig.wait(12_000);
     assert_eq!(rig.way(), Some(0));
+}
+
+#[test]
+fn a_forwarder_that_keeps_stalling_briefly_is_left_unless_both_do() {
+    for (stalling, expected) in [(1, Some(1)), (2, Some(0))] {
+        let mut rig = Rig::new();
+        for _ in 0..30 {
+            rig.stalled = rig.pair[..stalling].to_vec();
+            rig.wait(140);
+            rig.stalled.clear();
+            rig.wait(100);
+        }
+        assert_eq!((rig.way(), rig.ways.changes > 0), (expected, stalling == 1));
+    }
 }
 
 #[test]
@@ -280,7 +296,7 @@ fn with_both_forwarders_gone_it_goes_direct_until_one_answers() {
     rig.stalled = rig.pair.to_vec();
     rig.ways.handle_link_down(rig.now, rig.pair[0]);
     assert_eq!(rig.way(), Some(1));
-    rig.wait(700);
+    rig.wait(1_600);
     assert_eq!((rig.way(), rig.went_direct), (None, true));
     rig.stalled.pop();
     rig.wait(200);
@@ -296,7 +312,7 @@ fn a_silent_node_is_pinged_direct_and_only_its_answer_blames_the_forwarder() {
     let sent_ms = rig.ping();
     assert_eq!((rig.went_direct, rig.way()), (true, Some(0)));
     rig.ways.note_pong(rig.now, NODE, sent_ms);
-    rig.wait(60);
+    rig.wait(500);
     assert_eq!(rig.way(), Some(1));
 }
 

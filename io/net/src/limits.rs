@@ -71,6 +71,10 @@ pub const LINKS_PER_GAP_MS: usize = 10;
 pub const GAP_ROUND_TRIPS: Millis = 2;
 /// A lease is renewed 75 ms before its end, and the request and its answer should fit in that.
 pub const MOST_GAP_MS: Millis = 40;
+/// Between an origin and a forwarder. Each pair of routers has two such links, which are most of their machines' packets.
+pub const MOST_ROUTERS_GAP_MS: Millis = 8;
+/// Between a forwarder and a node. It is just under a full round, in which a node may write twice.
+pub const MOST_CELL_GAP_MS: Millis = 3;
 /// A link with this much to send gains nothing by waiting for more.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// One write in this many carries a probe, whose answer times the round trip.

@@ -3,6 +3,8 @@
 //! Each message would otherwise have a packet to itself, which costs both ends and the network far more than the message
 //! does. The round trip grows when any of those is full, and so the gap grows just when fewer packets help. An idle link is
 //! never held up. `journal/decisions/cold-links.md` has the figures.
+//!
+//! Links to and from forwarders are few, but each has something to send in every turn. They keep one round trip apart.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -20,15 +22,17 @@ pub(crate) struct Spaced {
     written_ms: Millis,
     is_waiting: bool,
     timed_since_ms: Option<Millis>,
+    has_envelopes: bool,
 }
 
 impl Spaced {
-    /// The whole cluster's writes wait while a snapshot's moment is fixed, so those messages do not. Nor do envelopes,
-    /// whose links are few and busy however many idle ones the router has.
+    /// The whole cluster's writes wait while a snapshot's moment is fixed, so those messages do not.
     #[inline]
     pub fn note_queued(&mut self, message: &Message) {
-        if matches!(message, Message::Client(ClientMessage::CutRequest(..)) | Message::Forward(_)) {
-            self.written_ms = 0;
+        match message {
+            Message::Client(ClientMessage::CutRequest(..)) => self.written_ms = 0,
+            Message::Forward(_) => self.has_envelopes = true,
+            _ => {}
         }
     }
 }
@@ -54,10 +58,15 @@ impl Spacing {
 
     /// Whether the link may write now. If not, [`Self::pop_due`] gives its slot later.
     pub fn admits(&mut self, slot: Slot, link: &mut Link, now_ms: Millis) -> bool {
-        if self.most_gap_ms == 0 || !link.is_open() {
+        let (most_gap_ms, round_trips) = match link.channel.filter(|_| link.spaced.has_envelopes) {
+            Some(channel) if channel.from == channel.to => (MOST_ROUTERS_GAP_MS, 1),
+            Some(_) => (MOST_CELL_GAP_MS, 1),
+            None => (self.most_gap_ms, GAP_ROUND_TRIPS),
+        };
+        if most_gap_ms == 0 || !link.is_open() {
             return true;
         }
-        let due_ms = link.spaced.written_ms + self.most_gap_ms.min(GAP_ROUND_TRIPS * self.round_trip_ms);
+        let due_ms = link.spaced.written_ms + most_gap_ms.min(round_trips * self.round_trip_ms);
         if now_ms < due_ms && (1..GATHERED_BYTES).contains(&link.outgoing.held_bytes()) {
             if !std::mem::replace(&mut link.spaced.is_waiting, true) {
                 self.waiting.push(Reverse((due_ms, slot)));
