@@ -3,8 +3,9 @@
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
 
-/// With fewer in a site, a node has too few links from routers for the two more hops to pay.
-pub const LEAST_FORWARDERS: usize = 4;
+/// With fewer in a site, a node has too few links from routers for the two more hops to pay. Four saved a sixth of the CPU,
+/// and nearly doubled the median. See `journal/decisions/forwarders.md`.
+pub const LEAST_FORWARDERS: usize = 8;
 /// Where a site has this many forwarders for each cell, or a multiple, its origins are divided among as many pairs. One
 /// thread then never carries more than a few routers' load.
 pub const FORWARDERS_PER_PAIR: usize = 2;

@@ -111,8 +111,11 @@ impl Spacing {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::Role;
     use countersign_types::wire::Protocol;
     use countersign_types::wire::chain::ChainMessage;
+    use countersign_types::wire::forward::ForwardMessage;
+    use countersign_types::wire::policy::Channel;
 
     use super::*;
     use crate::link::Stage;
@@ -145,6 +148,21 @@ mod tests {
             }
         }
         last
+    }
+
+    #[test]
+    fn envelopes_keep_a_round_trip_apart_however_few_the_links_are() {
+        let next_write_ms = |from, round_trip_ms| {
+            let (mut spacing, mut link) =
+                (Spacing { round_trip_ms, ..Spacing::default() }, Link::new(Stage::Open, 0));
+            let message = ForwardMessage::Probe(0).into();
+            link.channel = Some(Channel { from, to: Role::Router, protocol: Protocol::NEWEST });
+            link.outgoing.push(Protocol::NEWEST, &message).unwrap();
+            link.spaced.note_queued(&message);
+            (0..).find(|&now_ms| spacing.admits(0, &mut link, now_ms)).unwrap()
+        };
+        assert_eq!([0, 2, 50].map(|it| next_write_ms(Role::Router, it)), [0, 2, MOST_ROUTERS_GAP_MS]);
+        assert_eq!(next_write_ms(Role::Node, 50), MOST_CELL_GAP_MS);
     }
 
     #[test]

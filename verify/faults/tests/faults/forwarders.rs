@@ -18,7 +18,7 @@ use countersign_types::{Machine, Message, Outbox, Peer};
 use crate::arguments;
 
 /// Its clients are the load. It is dealt no cell.
-const ORIGIN: &str = "router5";
+const ORIGIN: &str = "router8";
 
 struct Rig {
     load: Load,
@@ -32,7 +32,7 @@ impl Rig {
     fn start() -> Self {
         let cluster = Cluster::start(Spec {
             nodes: 12,
-            routers: 5,
+            routers: 8,
             arguments: arguments("--cell-size=6 --balance-moves-per-minute=0"),
             ..Spec::default()
         });
@@ -40,7 +40,7 @@ impl Rig {
         let pairs = deal(&charter, charter.by_name(ORIGIN).unwrap(), 2);
         assert!(pairs.concat().iter().all(|&id| charter.name(id) != ORIGIN));
         let mut origin = cluster.routers().clone();
-        origin.addresses.drain(..4);
+        origin.addresses.drain(..7);
         let pair = pairs[0].iter().map(|&id| charter.name(id).to_owned()).collect();
         let rig = Self { load: Load::against(origin.clone(), LoadSpec::default()), origin, pair, cluster };
         rig.load.wait_for_writes(500);

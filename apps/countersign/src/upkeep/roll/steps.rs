@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn no_step_takes_both_of_a_cells_forwarders() {
-        for (nodes, routers) in [(30, 4), (90, 12), (450, 30), (450, 60), (450, 8)] {
+        for (nodes, routers) in [(30, 8), (90, 12), (450, 30), (450, 60), (450, 8)] {
             let mut charter = with_routers(nodes, 30, routers);
             charter.members.iter_mut().for_each(|it| it.address = format!("{}:1", it.name));
             charter.deal_cells(15);
