@@ -114,6 +114,7 @@
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
 - [The stalls under `realistic`](decisions/first-touches.md). Four in five long turns were a loop's first use of a huge page. Another thread now comes first for every size of block, in routers too.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
+- [Forwarders](decisions/forwarders.md). Routers reach each cell through one of their number, in envelopes that it cannot forge. The first build lost on 450 nodes, since its quick failover fed on itself. A forwarder does not answer reads.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Keeping new locks only in a hash table](decisions/hashed-locks.md). Rejected: the trees of locks were a seventh of a node's profile, and taking them out gained nothing.
 - [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.

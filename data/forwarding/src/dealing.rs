@@ -5,7 +5,7 @@
 use countersign_types::{Charter, Feature, ProcessId, Role};
 use smallvec::SmallVec;
 
-use crate::limits::FORWARDERS_PER_PAIR;
+use crate::limits::{FORWARDERS_PER_PAIR, SECONDS};
 
 /// A cell's forwarders, the usual one first.
 pub type Pair = SmallVec<[ProcessId; 2]>;
@@ -37,7 +37,7 @@ pub fn deal(charter: &Charter, origin: ProcessId, least: usize) -> Vec<Pair> {
         if seconds.is_empty() {
             seconds.extend(others());
         }
-        // A forwarder's cells go to different ones when it fails.
+        seconds.truncate(SECONDS);
         Pair::from_buf([first, seconds[place / all.len() % seconds.len()]])
     };
     (group * cells..).take(cells).map(pair).collect()

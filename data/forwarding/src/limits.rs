@@ -9,6 +9,8 @@ pub const LEAST_FORWARDERS: usize = 8;
 /// Where a site has this many forwarders for each cell, or a multiple, its origins are divided among as many pairs. One
 /// thread then never carries more than a few routers' load.
 pub const FORWARDERS_PER_PAIR: usize = 2;
+/// A forwarder's cells are divided among this many others when it fails. With more, a roll could restart no two together.
+pub const SECONDS: usize = 2;
 
 /// A message takes no more envelopes once it is this long.
 pub const FULL_BYTES: usize = 256 << 10;
