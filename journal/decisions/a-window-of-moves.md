@@ -1,6 +1,6 @@
 # Moves start as fast as earlier ones end
 
-> **Speed and scale.** Each leader has a window of starting moves, in place of a share of a fixed rate.
+> **Speed and scale.** Each leader has a window of starting moves, in place of a share of a fixed rate. In a cell it is [now wide enough for all](a-racks-repair.md).
 
 **Problem.** On 450 nodes a rack's 18,000 repairs took 61 and 70 s, though a move took under a second. The cluster could start 1,500 a second, so each leader had three, and a late or far one 0.45. At 1,000 nodes each share would be under half that, for 2.5 times as many repairs.
 

@@ -49,7 +49,26 @@ Each row is one run of the last build.
 "Before" has two voters at work. Once the third was back, p99 was mostly 2 to 3 ms, and against that even the second row is near the limit of twice.
 
 **Clients wait for a core, and not behind pieces.** The same traffic in the same sockets gives 5.9 ms on twelve cores and 19.5 on five, and smaller or fewer pieces change nothing. We had expected the sockets to matter most.
-More threads and slots gain no rate and cost latency, so neither is raised. Nor is the charter's default of 200 MiB/s, which now is the limit.
+More threads and slots gain no rate and cost latency, so neither is raised. The charter's default of 200 MiB/s was then the limit.
+
+## Offering the core
+
+A low priority sets only a thread's share, and it still ends its slice. So the threads that read and stage an image now yield every 100 µs. That slows a source or a receiver by as much as others want its cores. After a wait it keeps the core for an eighth as long, so a repair always ends.
+The charter's default is now 250 MiB/s.
+
+These are twelve refills of one ledger of 1.4 to 1.65 GB, on five cores of another machine, in mixed order, with [these switches](offering-the-core.patch). Other clusters were starting on other cores meanwhile, with their data in memory.
+
+| Yields | MB/s | ms for each MB | Write p99 before, ms | During |
+|---|---|---|---|---|
+| None | 239, 253, 250 | 4.3, 5.8, 6.2 | 14.1, 5.0, 8.4 | 48.9, 10.2, 9.1 |
+| **Every 100 µs** | 250, 244 | 7.3, 7.0 | 4.4, 5.6 | **8.5, 6.7** |
+| In checkpoints and merges too | 250, 250 | 7.3, 8.1 | 7.8, 4.7 | 7.5, 9.9 |
+| That, every 40 µs | 243, 251 | 7.8, 7.0 | 4.0, 5.4 | 7.9, 7.8 |
+| That at 100 µs, and a sleep of 0.3 ms whenever the core was taken | 248, 234 | 6.4, 8.2 | 3.9, 4.2 | 5.9, 30.6 |
+| A sleep of 1 ms | 217 | 7.8 | 4.3 | 7.2 |
+
+**The gain is small, and the runs are few.** It is about a fifth of p99, for a fifth more CPU. This machine also did far better without it than the first had. Against the 2 ms of three voters at rest, p99 is still three to four times the usual.
+The trial's threads also yielded in other walks. The product's do not, since ids must expire at any load, and that form was not timed again.
 
 ## The designs
 
@@ -90,8 +109,8 @@ It still needs one checkpoint, which it shares with the copies that arrive withi
 
 | | |
 |---|---|
-| p99 on a machine with no core to spare | Images give way only when the *receiver's* ticks are 2 ms late. The sources' load counts for nothing, though they serve the range. `Source::hash` is the one place where a source could now hold a stream back, and a piece may wait there for up to 1 s. It should follow the wait for a core. On five cores, that must cost rate |
+| p99 on a machine with no core to spare | The loops still encrypt, copy and hash each piece, for 1 to 1.5 ms a MB, and pieces share Raft's links. On a slow network a write can wait behind 2 MB. Links and threads of their own were not built |
 | 6.2 ms against 3.3 | No function had over 4% of a profile from before the windows. Each row is decoded twice, once for the check of its block's order, and the loop still copies and hashes each piece |
 | Windows | A node with under about 400 MiB has none. One with 1 GiB has room for about 90, and an image needs one or two for each run. We did not measure a source of more than eight images at once |
-| Copies with old rows, or only tombstones, in their span | They still go row by row |
+| Copies with old rows in their span | They still go row by row, since a row that is replaced must be kept for the grace time. Tombstones alone are now deleted, and the image is staged |
 | A rack's loss with real ranges, and a real network | Not run |
