@@ -100,9 +100,10 @@
 - [A node whose network is full](decisions/a-full-network.md). One machine with seconds of queue failed 1% of a 450-node cluster's requests. Timeouts no longer follow the slowest peers, and an old answer is no sign of life.
 - [A leaner write, and why it is not lean enough](decisions/a-leaner-write.md). A dozen changes took a write's peak from 30% below the last release to about 19% below. Every target is missed, and no single cost is left that is large.
 - [Where a payment's time goes](decisions/a-payments-time.md). At 20,000 transfers a second, all six nodes' loops are about 95% busy, and a payment waits for ten of their turns. Neither other gaps nor touching memory sooner helped. The goal of 10 ms is still missed.
+- [A rack's repair waits for round trips](decisions/a-racks-repair.md). Deaths come within half a second of `dead_after`, and a cell's small repairs take 18 round trips where they took 42. A repair that queues at a starved node goes elsewhere.
 - [A slow voter beside a lost one](decisions/a-slow-voter-beside-a-lost-one.md). With one voter lost, a round trip of 600 ms to another stopped the range until its repair. The slow node now misses the lost one sooner, and the sound one waits for the slow one.
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
-- [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate.
+- [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate. In a cell it is now wide enough for all.
 - [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
 - [Cells](decisions/cells.md). A range keeps its copies among about 15 nodes, which the charter lists. Chosen nodes reach more, and we accept that.

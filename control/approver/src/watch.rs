@@ -331,6 +331,26 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_was_out_of_touch_must_have_probed_for_the_whole_time() {
+        let (now, lost) = (Now { steady_ms: 60_000, unix_ms: 0 }, ProcessId(1));
+        let is_unheard = |healthy_since_ms, silence_ms| {
+            let mut watch = Watch::open(ProcessId(0), &mut MemoryDisk::new(0).files());
+            let (silences, listened_ms) = (vec![(lost, silence_ms)], now.steady_ms);
+            let peer = NodeWatch {
+                heard_healthy: true,
+                listened_ms,
+                healthy_since_ms,
+                silences,
+                ..NodeWatch::default()
+            };
+            watch.nodes.extend([(lost, NodeWatch::default()), (ProcessId(2), peer)]);
+            watch.is_unheard_for(now, lost, 10_000)
+        };
+        assert!(is_unheard(0, 10_000) && is_unheard(59_000, 10_000 + PROBED_WITHIN_MS));
+        assert!(!is_unheard(59_000, 10_000));
+    }
+
+    #[test]
     fn a_node_is_not_taken_to_have_been_heard_during_a_pause() {
         let mut watch = Watch::open(ProcessId(0), &mut MemoryDisk::new(0).files());
         let (at, id) = (|steady_ms| Now { steady_ms, unix_ms: 0 }, ProcessId(1));

@@ -440,6 +440,8 @@ pub const IMAGE_BURST_MS: Millis = 50;
 pub const LOAD_PARTS: u64 = 16;
 pub const LATE_MS_PER_PART: f64 = 0.25;
 pub const PROMPT_MS: f64 = 2.0;
+/// Beyond this, the moves and the small images that a node has at once shrink in proportion.
+pub const SWAMPED_MS: f64 = 10.0;
 
 /// A tick moves a range's clock by at most this part of the time for which ids are kept, or else by the least.
 pub const TICKS_PER_LIFE: Millis = 64;

@@ -138,6 +138,8 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
     let Executor { env, replicas, services, .. } = executor;
     let healthy_voters =
         |range| replicas.get(range).filter(|it| it.needs_intake()).map(|it| it.state.healthy_voters(env));
+    services.intake.most_small =
+        services.scheduler.unless_swamped(CONCURRENT_IMAGES * SMALL_IMAGES_PER_LARGE);
     let [catching_up, imaging] =
         [Lane::Entries, Lane::Images].map(|lane| services.intake.running(lane, env.now(), healthy_voters));
     let mut pulls = 0;

@@ -23,6 +23,8 @@ pub struct Intake {
     lanes: [Queue; 2],
     /// Bytes of images that have come and have not been charged yet.
     pub received_bytes: u64,
+    /// How many of the smallest it may take at once.
+    pub most_small: usize,
 }
 
 #[derive(Default)]
@@ -68,7 +70,7 @@ impl Intake {
         for weight in running.extract_if(.., |it| healthy_voters(it.0).is_none()).filter_map(|it| it.1) {
             *expected = Some((weight.max(expected.map_or(LARGE, |it| it.0) / 2), now + HOLD_MS));
         }
-        let most = CONCURRENT_IMAGES * LARGE / queue.expected_weight();
+        let most = (self.most_small / queue.expected_weight()).max(CONCURRENT_IMAGES);
         while queue.running.len() < most
             && let Some((_, range)) = queue.waiting.pop_first()
         {
@@ -108,7 +110,7 @@ mod tests {
 
     /// Its first four images have been small, and have ended.
     fn after_small_images() -> (Intake, Vec<RangeId>) {
-        let mut intake = Intake::default();
+        let mut intake = Intake { most_small: CONCURRENT_IMAGES * LARGE, ..Intake::default() };
         (0..100).for_each(|range| intake.add(Lane::Images, RangeId(range), 2));
         let first = intake.running(Lane::Images, 0, |_| Some(2));
         assert_eq!(first.len(), CONCURRENT_IMAGES);

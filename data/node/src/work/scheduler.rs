@@ -101,6 +101,7 @@ pub struct Scheduler {
     buckets: [Bucket; DUTIES],
     /// Of [`LOAD_PARTS`], those that background work gives up. One is always left.
     yielded_parts: u64,
+    late_ms: f64,
     now: Millis,
     scale: Scale,
     pub notice_ms: Millis,
@@ -125,7 +126,7 @@ impl Scheduler {
     /// work itself fills. What shows it is how long a request waits for its turn: `late_ms`.
     pub fn begin_turn(&mut self, now: Millis, late_ms: f64, scale: Scale) {
         let elapsed = now - std::mem::replace(&mut self.now, now);
-        self.scale = scale;
+        (self.scale, self.late_ms) = (scale, late_ms);
         self.yielded_parts = (((late_ms - PROMPT_MS) / LATE_MS_PER_PART) as u64).min(LOAD_PARTS - 1);
         if let Some(yielded_ms) = self.yielded_ms.as_mut().filter(|_| self.yielded_parts > LOAD_PARTS / 2) {
             *yielded_ms += elapsed.min(IMAGE_BURST_MS);
@@ -167,8 +168,14 @@ impl Scheduler {
     /// the network, the disks and the other nodes get them done, whichever of those is short.
     pub fn starting_window(&self) -> usize {
         self.scale.starting_moves().map_or(usize::MAX, |moves| {
-            (moves.end() * (LOAD_PARTS - self.yielded_parts) / LOAD_PARTS).max(*moves.start()) as usize
+            let window = (moves.end() * (LOAD_PARTS - self.yielded_parts) / LOAD_PARTS).max(*moves.start());
+            self.unless_swamped(window as usize).max(*STARTING_MOVES.start() as usize)
         })
+    }
+
+    /// Many moves at once save round trips. But where cores are what is short, they only make clients wait.
+    pub fn unless_swamped(&self, at_once: usize) -> usize {
+        (at_once as f64 * SWAMPED_MS / self.late_ms.max(SWAMPED_MS)) as usize
     }
 
     pub fn refund(&mut self, duty: Duty, cost: u64) {
@@ -259,6 +266,16 @@ mod tests {
     fn a_busy_node_starts_fewer_moves_at_once() {
         let window = |late_ms| by_second(1, late_ms, |scheduler| scheduler.starting_window() as u64)[0] / 200;
         assert_eq!(window(30.0)..=window(0.0), STARTING_MOVES);
+    }
+
+    #[test]
+    fn a_swamped_node_of_a_cell_starts_fewer_still() {
+        let window = |late_ms| {
+            let mut scheduler = Scheduler::default();
+            scheduler.begin_turn(0, late_ms, Scale { members: 450, nodes: 449, partners: 14 });
+            scheduler.starting_window()
+        };
+        assert_eq!([0.0, 8.0, 40.0, 400.0].map(window), [336, 112, 28, 4]);
     }
 
     #[test]

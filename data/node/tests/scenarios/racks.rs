@@ -9,6 +9,7 @@ use countersign_types::{Millis, ProcessId, Role};
 use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS};
 use crate::congestion::Queues;
+use crate::streams::piece;
 
 const LOST: ProcessId = ProcessId(0);
 const STARVED: ProcessId = ProcessId(1);
@@ -53,6 +54,25 @@ fn small_repairs_take_a_few_dozen_round_trips_in_all_and_few_notes_each() {
     let notes = cluster.history.iter().flat_map(bodies).filter(|it| matches!(it, Body::Image(_))).count();
     println!("{round_trips} round trips, and {} notes about each image", notes / repairs);
     assert!(round_trips <= 30 && notes <= 40 * repairs);
+}
+
+#[test]
+fn large_images_that_begin_among_small_ones_queue_again_and_are_still_streamed() {
+    let mut cluster = Cluster::new(4, 400);
+    let (ranges, value) = (cluster.map().ranges_on(LOST), "x".repeat(270_000));
+    for &range in &ranges[ranges.len() - 30..] {
+        let start = String::from_utf8_lossy(&cluster.map().shape(range).unwrap().span.start).into_owned();
+        (0..4).for_each(|piece| cluster.set(&format!("{start}:{piece}"), &value));
+    }
+    cluster.lose_power(LOST);
+    cluster.history.clear();
+    cluster.run(DEAD_AFTER_MS + 6_000);
+    cluster.settle();
+    let begun = cluster.history.iter().filter_map(piece).filter(|it| it.number == 0).count();
+    assert!((ranges.len() + 1..=ranges.len() + 30).contains(&begun), "{begun} for {}", ranges.len());
+    // The last piece of each has only remembered replies, which no stream brings.
+    assert!(cluster.history.iter().filter_map(piece).all(|it| it.is_unlinked() || it.next.is_none()));
+    assert_eq!(cluster.map().copies_on(LOST), 0);
 }
 
 /// The ranges that might go to the starved node take ten pieces each. Returns how long their repairs took.

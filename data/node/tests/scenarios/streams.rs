@@ -23,7 +23,7 @@ fn with_pieces(rules: RulesVersion, pieces: usize) -> (Cluster, ProcessId) {
     (cluster, spare)
 }
 
-fn piece(sent: &Sent) -> Option<&Piece> {
+pub fn piece(sent: &Sent) -> Option<&Piece> {
     if let Message::Replica(ReplicaMessage::Piece(piece)) = &sent.message { Some(piece) } else { None }
 }
 
