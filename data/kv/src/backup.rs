@@ -127,7 +127,8 @@ mod tests {
 
     use super::*;
 
-    const CLOCK: Clock = Clock { now_ms: 900, once_ms: 10, slack_ms: 0, marks_steps: false };
+    const CLOCK: Clock =
+        Clock { now_ms: 900, once_ms: 10, slack_ms: 0, marks_steps: false, packs_locks: false };
 
     #[test]
     fn an_imported_id_is_kept_for_a_whole_period_on_its_new_clock() {

@@ -42,7 +42,9 @@ pub fn write(
             let reply = purge::run(span, bounds, clock, None, source, effects)?;
             Ok(reply.unwrap_or_else(|| purge::unfinished(span)))
         }
-        Command::Across(step) => Ok(Reply::Across(locks::run(step, clock, source, effects)?.into())),
+        Command::Across(step) => {
+            Ok(Reply::Across(locks::run((step, bounds), clock, source, effects)?.into()))
+        }
         Command::Cancel { .. } => Ok(Reply::Cancelled),
         _ => unreachable!("no other command writes"),
     }
@@ -56,7 +58,7 @@ pub fn read(
     rows: &mut dyn Rows,
 ) -> Result<Reply, DiskError> {
     // Only writes look at the time.
-    let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false };
+    let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: false };
     match command {
         Command::One(_) | Command::Atomic { .. }
             if let Some(lock) = locks::conflict(command, bounds, rows)? =>

@@ -57,6 +57,8 @@ pub struct Clock {
     pub slack_ms: Millis,
     /// Whether the id of an `ATOMIC` within one tag is [marked](reordered) as no repeat of one across tags.
     pub marks_steps: bool,
+    /// Whether a step may keep its locks [in one row](locks::rows::Packed).
+    pub packs_locks: bool,
 }
 
 impl Clock {

@@ -188,7 +188,7 @@ mod tests {
         let closed = [Closed { span: Span::default(), restore: Restore::default(), stage }];
         let (kept, clock) = (
             |since_ms| Kept { since_ms, fingerprint: 0, result: Value::Ok }.encode(),
-            Clock { now_ms: 900, once_ms: 10, slack_ms: 0, marks_steps: false },
+            Clock { now_ms: 900, once_ms: 10, slack_ms: 0, marks_steps: false, packs_locks: false },
         );
         let after = |since_ms| upkeep(&key(b"a", b"1"), &kept(since_ms), &closed, clock).map(|it| it.value);
         assert_eq!([UNDATED, 5].map(after), [Some(Some(kept(IN_STANDBY | 900))), Some(None)]);
@@ -199,7 +199,7 @@ mod tests {
     fn an_id_that_an_earlier_release_restored_does_not_expire_while_its_keys_are_closed() {
         let (id, kept) = (key(b"a", b"1"), Kept { since_ms: 5, fingerprint: 0, result: Value::Ok });
         let closed = [Closed { span: Span::default(), restore: Restore::default(), stage: Stage::Writing }];
-        let clock = Clock { now_ms: 1_000, once_ms: 10, slack_ms: 0, marks_steps: false };
+        let clock = Clock { now_ms: 1_000, once_ms: 10, slack_ms: 0, marks_steps: false, packs_locks: false };
         let after = |closed| upkeep(&id, &kept.encode(), closed, clock).unwrap().value;
         assert_eq!(after(&[]), None);
         assert_eq!(after(&closed), Some(Kept { since_ms: UNDATED, ..kept.clone() }.encode()));

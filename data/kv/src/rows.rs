@@ -2,8 +2,8 @@
 
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Space;
+use countersign_types::keys;
 use countersign_types::restore::RestoreStep;
-use countersign_types::transaction::Ask;
 
 use crate::locks::rows::{self, Subject};
 use crate::{backup, locks, once, snapshot};
@@ -21,7 +21,7 @@ pub fn describe_row(space: Space, key: &[u8]) -> String {
         (Space::Past, ..) => format!("the snapshots' record at \"{}\"", key.escape_ascii()),
         (Space::Locks, ..) if let Some(subject) = rows::subject(key) => match subject {
             Subject::Lock(space, row) => format!("a transaction's lock on {}", describe_row(space, &row)),
-            Subject::Holder(tag, _) => {
+            Subject::Holder(tag, _) | Subject::Packed(tag) => {
                 format!("a transaction's list of its locks in \"{}\"", tag.escape_ascii())
             }
             Subject::Outcome(tag, _) => format!("the outcome of a transaction in \"{}\"", tag.escape_ascii()),
@@ -45,14 +45,22 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
         }
         _ if space == Space::Locks => match (command, rows::subject(key)) {
             (Command::At(_) | Command::Export(_), _) => false,
-            (Command::Across(step), _) => *locks::tag_of(space, key) == *step.tag,
+            (Command::Across(step), _) => step.tags().any(|tag| *locks::tag_of(space, key) == **tag),
+            (Command::One(_) | Command::Atomic { .. }, Some(Subject::Packed(tag))) => {
+                locks::wanted_by(command).iter().any(|it| *locks::tag_of(it.space, &it.key) == *tag)
+            }
+            (Command::Page { span, .. }, Some(Subject::Packed(tag))) => {
+                span.overlaps(&keys::span_of_group(&tag))
+            }
+            (_, Some(Subject::Packed(tag))) => depends_on(command, Space::Data, &tag),
             (_, Some(Subject::Lock(space, row))) => depends_on(command, space, &row),
             _ => false,
         },
-        Command::Across(step) if let Ask::Finish(finish) = &step.ask => {
-            finish.changes.iter().any(|change| change.space == space && *change.key == *key)
+        Command::Across(step) => {
+            let mut changes = step.finishes().flat_map(|(_, finish)| &finish.changes);
+            changes.any(|change| change.space == space && *change.key == *key)
+                || locks::wanted_by(command).iter().any(|it| it.space == space && *it.key == *key)
         }
-        Command::Across(_) => locks::wanted_by(command).iter().any(|it| it.space == space && *it.key == *key),
         Command::At(at) => depends_on(&at.command(), space, key),
         Command::One(op) => is_named(op),
         Command::Atomic { watches, ops } => {

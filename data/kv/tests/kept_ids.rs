@@ -20,8 +20,13 @@ impl Rows for Empty {
 
 fn kept(write: Write) -> String {
     let (op, mut effects) = (Op::Once { id: "id".into(), write: Box::new(write) }, Vec::new());
-    execute(&op, Clock { now_ms: 5, once_ms: 1, slack_ms: 0, marks_steps: false }, &mut Empty, &mut effects)
-        .unwrap();
+    execute(
+        &op,
+        Clock { now_ms: 5, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false },
+        &mut Empty,
+        &mut effects,
+    )
+    .unwrap();
     let stored = effects.into_iter().find(|effect| effect.space == Space::Once).unwrap().value.unwrap();
     stored.iter().map(|byte| format!("{byte:02x}")).collect()
 }

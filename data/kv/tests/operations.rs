@@ -9,7 +9,8 @@ use countersign_types::command::{Command, Effect, Fault, Op, Value, Write};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
-const CLOCK: Clock = Clock { now_ms: 5_000, once_ms: 1_000, slack_ms: 0, marks_steps: false };
+const CLOCK: Clock =
+    Clock { now_ms: 5_000, once_ms: 1_000, slack_ms: 0, marks_steps: false, packs_locks: false };
 
 #[derive(Default)]
 struct State {

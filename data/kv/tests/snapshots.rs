@@ -40,8 +40,10 @@ impl Range {
     }
 
     fn write(&mut self, command: Command) -> Reply {
-        let (clock, mut effects) =
-            (Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false }, Vec::new());
+        let (clock, mut effects) = (
+            Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false },
+            Vec::new(),
+        );
         let reply = countersign_kv::write(&command, &self.bounds, clock, &mut self.store, &mut effects);
         self.apply(&effects);
         reply.unwrap()
@@ -58,7 +60,7 @@ impl Range {
 
     fn purge_within(&mut self, span: &Span, within: &Span) -> bool {
         let (clock, bounds, mut effects) = (
-            Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false },
+            Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false },
             &self.bounds,
             Vec::new(),
         );
@@ -81,7 +83,8 @@ impl Range {
     }
 
     fn open_unkept(&mut self, id: u128) {
-        let clock = Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false };
+        let clock =
+            Clock { now_ms: self.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false };
         let effects = open(SnapshotId(id), &self.bounds, clock, &mut self.store).unwrap();
         self.apply(&effects);
     }
@@ -258,7 +261,8 @@ fn a_backup_that_renews_its_lease_outlasts_any_number_that_have_stopped() {
     assert!(range.open(1), "backups leave clients their room");
     range.now_ms += 60_001;
     let list = List::load(&range.bounds, &mut range.store).unwrap();
-    let clock = Clock { now_ms: range.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false };
+    let clock =
+        Clock { now_ms: range.now_ms, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false };
     assert!(list.relieved(clock).listed(clock).iter().map(|it| it.id.0).eq([running]));
     range.now_ms += LEASE_MS;
     assert!(!range.step(running, Phase::Renew));

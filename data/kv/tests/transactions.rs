@@ -1,13 +1,13 @@
 //! Steps of transactions across tags, one at a time. The `transactions` crate tries them together.
 
-use countersign_kv::locks::wants;
+use countersign_kv::locks::{self, wants};
 use countersign_kv::once::{self, Kept};
 use countersign_kv::{self as kv, Clock, MAX_COMMAND_KEYS, MAX_EFFECTS};
 use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::transaction::{Ask, Decide, Finish, Lock, Name, TagStep, Told};
+use countersign_types::transaction::{Ask, Decide, Each, Finish, Lock, Name, TagStep, Told};
 use countersign_types::wire::MAX_REQUEST_MEMORY_BYTES;
 use countersign_types::{Bytes, Span, codec};
 
@@ -56,7 +56,8 @@ fn finish(changes: Vec<Effect>) -> Command {
 fn run(store: &mut MemoryStore, command: Command, now_ms: u64) -> Told {
     assert_eq!(kv::check(&command), Ok(()));
     codec::decode_within::<Command>(&codec::encode(&command), MAX_REQUEST_MEMORY_BYTES).unwrap();
-    let (clock, mut effects) = (Clock { now_ms, once_ms: 0, slack_ms: 0, marks_steps: false }, Vec::new());
+    let (clock, mut effects) =
+        (Clock { now_ms, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: true }, Vec::new());
     let reply = kv::write(&command, &Span::default(), clock, store, &mut effects).unwrap();
     assert!(effects.len() <= MAX_EFFECTS && kv::reply_bytes(&reply) <= kv::MAX_REPLY_BYTES + 32);
     kv::store(&effects, (&Span::default(), &mut None), store);
@@ -146,7 +147,46 @@ fn the_end_of_a_tag_with_the_most_locks_needs_all_that_an_entry_may_change() {
     run(&mut store, lock(&Write::SetMany { pairs }.into()), 7);
     let set = |key| Effect { space: Space::Data, key, value: Some(Bytes::new()) };
     let (end, mut effects) = (finish(keys.into_iter().map(set).collect()), Vec::new());
-    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0, marks_steps: false };
+    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: false };
     kv::write(&end, &Span::default(), clock, &mut store, &mut effects).unwrap();
     assert_eq!((kv::check(&end), effects.len()), (Ok(()), MAX_EFFECTS));
+}
+
+#[test]
+fn a_payments_locks_take_one_row_and_stop_just_the_listings_that_reach_them() {
+    let disk = MemoryDisk::default();
+    let mut store = disk.store();
+    run(&mut store, lock(&set_once(["{a}m", "{z}x"])), 7);
+    let mut rows = 0;
+    let mut count = |_: &[u8], _: Option<&[u8]>| (rows += 1, true).1;
+    store.scan(Space::Locks, &Span::default(), false, &mut count).unwrap();
+    assert_eq!(rows, 1);
+    for (start, end, waits) in
+        [("{a}", "{b}", true), ("{a}l", "{a}n", true), ("{a}", "{a}m", false), ("{a}n", "{a}z", false)]
+    {
+        for reverse in [false, true] {
+            let span = Span { start: start.into(), end: Some(end.into()) };
+            let page = Command::Page { span, reverse, limit: 9, values: true };
+            let reply = kv::read(&page, &Span::default(), 9, &mut store).unwrap();
+            let is_whole = matches!(reply, Reply::Page { rest: None, .. });
+            assert_eq!(!is_whole, waits, "{page:?}");
+        }
+    }
+    let several_tags = Command::Point { keys: vec!["{0}".into(), "{a}m".into()] };
+    assert!(locks::conflict(&several_tags, &Span::default(), &mut store).unwrap().is_some());
+}
+
+#[test]
+fn steps_that_share_an_entry_are_held_to_their_own_tags_and_to_their_range() {
+    let Command::Across(own) = lock(&set_once(["{a}x", "{z}x"])) else { unreachable!() };
+    let Ask::Lock(own) = own.ask else { unreachable!() };
+    let each = |tag: &str| {
+        step("{0}", Ask::Each(Each { finishes: Vec::new(), locks: vec![(tag.into(), own.clone())] }))
+    };
+    assert!(kv::check(&each("{b}")).is_err() && kv::check(&each("{a}")).is_ok());
+    let (mut store, mut effects) = (MemoryDisk::default().store(), Vec::new());
+    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: true };
+    let lower = Span { start: Bytes::new(), end: Some("{a}".into()) };
+    let reply = kv::write(&each("{a}"), &lower, clock, &mut store, &mut effects).unwrap();
+    assert_eq!((reply, effects), (Reply::Across(Told::Each(vec![Told::Apart]).into()), Vec::new()));
 }

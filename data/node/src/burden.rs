@@ -182,8 +182,10 @@ mod tests {
         };
         let command =
             Command::Atomic { watches: Vec::new(), ops: (0..kv::MAX_COMMAND_KEYS).map(op).collect() };
-        let (clock, mut effects) =
-            (kv::Clock { now_ms: 0, once_ms: 1, slack_ms: 0, marks_steps: false }, Vec::new());
+        let (clock, mut effects) = (
+            kv::Clock { now_ms: 0, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false },
+            Vec::new(),
+        );
         let mut store = MemoryDisk::default().store();
         let reply = kv::write(&command, &Default::default(), clock, &mut store, &mut effects);
         assert_eq!((kv::check(&command), effects.len()), (Ok(()), 2 * kv::MAX_COMMAND_KEYS));

@@ -11,14 +11,29 @@ use foldhash::fast::FixedState;
 use crate::limits::*;
 
 /// About how often each key has lately been written by this driver's transactions.
+///
+/// A counter says whose it is. A batch names thousands of cold keys, and one that passed for a bank would be locked first, or be
+/// the home. Then no two batches would agree on an order.
 #[derive(Default)]
 pub struct Heat {
-    counts: Vec<u16>,
+    sets: Vec<[Counter; HEAT_WAYS]>,
     writes: u32,
 }
 
-fn slot(key: &[u8]) -> usize {
-    FixedState::default().hash_one(key) as usize % HEAT_COUNTERS
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    owner: u32,
+    count: u16,
+}
+
+fn set_and_owner(key: &[u8]) -> (usize, u32) {
+    let hash = FixedState::default().hash_one(key);
+    (hash as usize % HEAT_SETS, (hash >> 32) as u32)
+}
+
+/// Whether all drivers are likely to find the first the busier.
+pub fn stands_out(count: u16, next: u16) -> bool {
+    2 * u32::from(count) >= 3 * u32::from(next)
 }
 
 fn is_written(want: &&Want) -> bool {
@@ -31,18 +46,43 @@ impl Heat {
         written.for_each(|key| self.add(key));
     }
 
+    /// A key with no counter wears down the least of its set, until it can have that.
     fn add(&mut self, key: &[u8]) {
-        self.counts.resize(HEAT_COUNTERS, 0);
-        self.counts[slot(key)] += 1;
+        self.sets.resize(HEAT_SETS, Default::default());
+        let (set, owner) = set_and_owner(key);
+        let counter = self.sets[set].iter_mut().min_by_key(|it| (it.owner != owner, it.count));
+        let counter = counter.expect("a set has counters");
+        *counter = match *counter {
+            it if it.owner == owner => Counter { owner, count: it.count + 1 },
+            it if it.count > 1 => Counter { count: it.count - 1, ..it },
+            _ => Counter { owner, count: 1 },
+        };
         self.writes += 1;
         if self.writes >= HEAT_PERIOD {
             self.writes = 0;
-            self.counts.iter_mut().for_each(|count| *count /= 2);
+            self.sets.iter_mut().flatten().for_each(|it| it.count /= 2);
         }
     }
 
+    fn count_of(&self, key: &[u8]) -> u16 {
+        let (set, owner) = set_and_owner(key);
+        self.sets.get(set).and_then(|set| set.iter().find(|it| it.owner == owner)).map_or(0, |it| it.count)
+    }
+
     pub fn count(&self, want: &Want) -> u16 {
-        self.counts.get(slot(&want.key)).filter(|_| want.space == Space::Data).copied().unwrap_or(0)
+        if want.space == Space::Data { self.count_of(&want.key) } else { 0 }
+    }
+
+    pub fn is_hot(&self, key: &[u8]) -> bool {
+        self.count_of(key) >= HOT_COUNT
+    }
+
+    /// The counts of the hot keys among these that need a lock to themselves, highest first.
+    pub fn rivals<'a>(&self, wants: impl IntoIterator<Item = &'a Want>) -> Vec<u16> {
+        let exclusive = wants.into_iter().filter(|it| it.mode == Mode::Write);
+        let mut counts = Vec::from_iter(exclusive.map(|it| self.of(it)).filter(|&count| count > 0));
+        counts.sort_unstable_by(|one, other| other.cmp(one));
+        counts
     }
 
     /// 0 unless the row is a hot key.
@@ -52,6 +92,8 @@ impl Heat {
 
     /// The key whose tag is to be the home: the last of the hottest written ones. A hot key that needs a lock to itself
     /// goes before a hotter one that an `ADD` can share.
+    ///
+    /// Transactions with many hot keys must all lock the same one first, so the busiest is left for that unless it is far busier.
     ///
     /// Of two tags with no hot key it is the one that has been written most. Among equals, a tag that keeps an id is taken for a
     /// customer's. So even a driver's first payment need not lock its bank.
@@ -66,11 +108,16 @@ impl Heat {
             |want: &Want| id.is_some_and(|id| *tag_of(id.space, &id.key) == *keys::group(&want.key));
         let tags = wants
             .chunk_by(|one, next| (one.space, keys::group(&one.key)) == (next.space, keys::group(&next.key)));
+        let first_lock = match self.rivals(wants)[..] {
+            [top, next, _, ..] if stands_out(top, next) && next >= least => top,
+            _ => 0,
+        };
         let written = match least {
             0 if tags.filter(|rows| rows[0].space == Space::Data).count() == 2 => {
                 candidates().max_by_key(|want| (self.count(want), !keeps_id(want)))
             }
-            _ => candidates().rfind(|want| self.of(want) >= least),
+            _ => candidates()
+                .rfind(|want| self.of(want) >= least && (first_lock == 0 || self.of(want) < first_lock)),
         };
         written.or_else(|| {
             wants.iter().filter(|want| want.space == Space::Data).max_by_key(|want| self.of(want))
@@ -111,5 +158,26 @@ mod tests {
         assert_eq!(home(&[("a", ADD), ("c", Mode::Write)]), "c", "an exact balance cannot be shared");
         assert_eq!(home(&[("a", Mode::Read), ("x", Mode::Write), ("y", Mode::Read)]), "x");
         assert_eq!(home(&[("a", Mode::Read), ("y", Mode::Read)]), "a");
+    }
+
+    #[test]
+    fn no_cold_key_passes_for_a_bank_and_batches_leave_the_busiest_of_several_to_be_locked_first() {
+        let mut heat = Heat::default();
+        for payment in 0..20_000 {
+            let bank = ["z", "z", "z", "z", "b", "b", "a"][payment % 7];
+            heat.note([bank.into(), format!("customer{payment}").into()].iter());
+        }
+        assert!((0..200_000).all(|other| !heat.is_hot(format!("other{other}").as_bytes())));
+        assert_eq!(heat.home(&wants(&["a", "b", "z"].map(|it| (it, Mode::Write)))).unwrap().key, "b");
+    }
+
+    #[test]
+    fn the_first_payments_do_not_lock_their_bank() {
+        let (mut heat, rows) = (Heat::default(), wants(&[("{bank}", Mode::Write), ("{zoe}", Mode::Write)]));
+        let id =
+            Want { space: Space::Once, key: countersign_kv::once::key(b"{zoe}", b"1"), ..rows[0].clone() };
+        assert_eq!(heat.home(&[&rows[..], &[id]].concat()).unwrap().key, "{bank}");
+        heat.note(["{bank}", "{yves}", "{bank}", "{zoe}"].map(Bytes::from).iter());
+        assert_eq!(heat.home(&rows).unwrap().key, "{bank}");
     }
 }

@@ -9,7 +9,7 @@ use countersign_types::disk::Space;
 use countersign_types::transaction::{Ask, Decide, Lock, Mode, Name, Since, TagStep, Want};
 use countersign_types::{Bytes, keys};
 
-use crate::heat::Heat;
+use crate::heat::{Heat, stands_out};
 use crate::limits::{CROWDED_TAGS, HEAT_TOLERANCE, SMALL_COMMAND_BYTES};
 
 /// Whether the command names keys of several tags.
@@ -45,8 +45,8 @@ fn seeking_ids(mut ops: Vec<Op>) -> Vec<Op> {
 pub struct Plan {
     pub home: Bytes,
     /// The tags with cold keys, and then those with hot ones. A hot key is locked last, so that it is held for least time
-    /// and never while a cold range is awaited.
-    pub rounds: [Vec<(Bytes, Lock)>; 2],
+    /// and never while a cold range is awaited. One with many hot keys begins with the busiest instead.
+    pub rounds: [Vec<(Bytes, Lock)>; 3],
     /// The busiest key that it locks for itself alone. A command with watches has none, since it cannot run
     /// together with others.
     pub contended: Option<Bytes>,
@@ -84,18 +84,20 @@ impl Plan {
         // Checking its steps means making them. A small command has no step that could be too large.
         if bytes > SMALL_COMMAND_BYTES || has_watches {
             plan.decide(name, Vec::new())?;
-            (0..2).flat_map(|round| plan.locks(name, round)).try_for_each(|(_, lock)| kv::check(&lock))?;
+            (0..plan.rounds.len())
+                .flat_map(|round| plan.locks(name, round))
+                .try_for_each(|(_, lock)| kv::check(&lock))?;
         }
         Ok(plan)
     }
 
     /// For operations that are known to be within the limits. They get another home if they name no key of this one,
-    /// which may be full or down.
+    /// which may be full or down. So do those with many hot keys, which must choose as other drivers would.
     pub fn at(home: Bytes, ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
         let ops = seeking_ids(ops);
         let (wants, (name, watches, given)) = (locks::wants(&ops, &[]), Default::default());
         let is_named = wants.iter().any(|want| *tag_of(want.space, &want.key) == *home);
-        let own = if is_named { None } else { heat.home(&wants) };
+        let own = if is_named && heat.rivals(&wants).len() < CROWDED_TAGS { None } else { heat.home(&wants) };
         let home = own.map_or(home, |want| keys::group(&want.key).into());
         Self::divide(home, Decide { name, since, ops, watches, given, only_repeats: false }, wants, heat)
     }
@@ -143,12 +145,21 @@ impl Plan {
             hot.len() >= CROWDED_TAGS && Some(&tag[..]) == contended.as_deref().map(keys::group)
         });
         let mut rounds = match gate {
-            Some(at) => [vec![hot.remove(at)], {
+            // Others may begin with another key, so it takes no cold lock until it has won all the hot ones.
+            Some(at)
+                if let [top, next, ..] = heat.rivals(hot.iter().flat_map(|it| &it.1.wants))[..]
+                    && !stands_out(top, next)
+                    && !cold.is_empty() =>
+            {
+                [vec![hot.remove(at)], hot, cold]
+            }
+            Some(at) => {
+                let first = hot.remove(at);
                 cold.append(&mut hot);
                 cold.sort_by(|one, other| one.0.cmp(&other.0));
-                cold
-            }],
-            None => [cold, hot],
+                [vec![first], cold, Vec::new()]
+            }
+            None => [cold, hot, Vec::new()],
         };
         if let Some([(_, lock)]) = rounds.iter_mut().map(Vec::as_mut_slice).find(|it| !it.is_empty()) {
             lock.is_only_one = true;
@@ -192,11 +203,19 @@ impl Plan {
     }
 
     pub fn locks(&self, name: Name, round: usize) -> impl Iterator<Item = (&Bytes, Command)> {
-        self.rounds[round].iter().map(move |(tag, lock)| {
-            let mut lock = Lock { name, ..lock.clone() };
-            lock.wants.retain(|it| !self.omits_other_ids || (it.space, it.mode) != (Space::Once, Mode::Read));
-            (tag, step(tag, Ask::Lock(lock)))
-        })
+        self.rounds[round].iter().map(move |(tag, lock)| (tag, self.named(name, tag, lock)))
+    }
+
+    /// One of those.
+    pub fn lock(&self, name: Name, round: usize, tag: &Bytes) -> Command {
+        let at = self.rounds[round].binary_search_by(|it| it.0.cmp(tag)).expect("it is of that round");
+        self.named(name, tag, &self.rounds[round][at].1)
+    }
+
+    fn named(&self, name: Name, tag: &Bytes, lock: &Lock) -> Command {
+        let mut lock = Lock { name, ..lock.clone() };
+        lock.wants.retain(|it| !self.omits_other_ids || (it.space, it.mode) != (Space::Once, Mode::Read));
+        step(tag, Ask::Lock(lock))
     }
 
     /// Refuses it if the rows that the locks have `given` make it too large.

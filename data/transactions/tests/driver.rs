@@ -36,8 +36,9 @@ impl Ranges for Asked {
         true
     }
 
-    fn has(&self, _: Feature) -> bool {
-        true
+    /// All tags are in one range, where their steps would be hard to tell apart.
+    fn has(&self, feature: Feature) -> bool {
+        feature != Feature::SharedSteps
     }
 }
 

@@ -21,6 +21,12 @@ pub enum Feature {
     /// They also log [`Decision::RunAndMarkSteps`](crate::wire::write::Decision::RunAndMarkSteps).
     IdsInAllTags,
 
+    /// Leaders log [`Decision::RunAndPackLocks`](crate::wire::write::Decision::RunAndPackLocks).
+    PackedLocks,
+
+    /// Routers send [`Ask::Each`](crate::transaction::Ask::Each).
+    SharedSteps,
+
     /// A node's notebook may have lines for the node itself, which say how far a copy has spoken ahead of its disk.
     KeptWords,
 

@@ -122,6 +122,9 @@ pub enum Decision {
     /// As `Run`, for a command within one tag. The id of each `ATOMIC` in it says that it was, so that it is never taken for
     /// another order of one across tags. Only under [`Feature::IdsInAllTags`](crate::Feature::IdsInAllTags).
     RunAndMarkSteps,
+    /// As `Run`, for a step that takes locks. A tag's first holder may keep all of its own in one row. Only under
+    /// [`Feature::PackedLocks`](crate::Feature::PackedLocks).
+    RunAndPackLocks,
 }
 
 /// Stands for a copy's result. The leader's is in the entry, and a follower gives a confirmation only if its own is equal.

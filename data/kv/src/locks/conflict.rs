@@ -9,11 +9,11 @@ use countersign_types::restore::RestoreStep;
 use countersign_types::transaction::{Ask, Decide, Mode, Want};
 use countersign_types::{Bytes, Span, keys};
 
-use super::rows::{Additions, Held, Subject, lock_key, subject};
-use super::wants::{wanted_at_home, wanted_by};
+use super::rows::{Additions, Held, Packed, Subject, lock_key, packed_key, subject};
+use super::wants::{tag_of, wanted_at_home, wanted_by};
 use crate::{once, parse_integer};
 
-/// The key of a lock that the command must wait for, in a range with these `bounds`.
+/// The key of a lock that the command must wait for, in a range with these `bounds`. A packed lock has the key that its row would.
 #[inline]
 pub fn conflict(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
     if rows.may_have_locks() { find(command, bounds, rows) } else { Ok(None) }
@@ -33,8 +33,9 @@ fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<
         Command::Across(step) if let Ask::Decide(decide) = &step.ask => {
             stops_decision(&step.tag, decide, rows)
         }
-        // It checks each of its transactions as it comes to that.
-        Command::Across(step) if let Ask::DecideEach(_) = step.ask => Ok(None),
+        Command::Across(step) if let Ask::Lock(lock) = &step.ask => first_in_the_way(&lock.wants, rows),
+        // One of several parts checks each as it comes to that.
+        Command::Across(_) => Ok(None),
         Command::One(_) | Command::Atomic { .. }
             if !names_a_locked_row((command.ops(), command.watches()), None, rows)? =>
         {
@@ -55,8 +56,21 @@ pub(super) fn stops_decision(
     }
 }
 
-fn first_in_the_way(wants: &[Want], rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+pub(super) fn first_in_the_way(wants: &[Want], rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+    let (mut last_tag, mut packed) = (None, None);
     for want in wants {
+        let tag = tag_of(want.space, &want.key);
+        if last_tag.as_ref() != Some(&tag) {
+            packed = rows.get(Space::Locks, &packed_key(&tag))?.map(|it| Packed::decode(&it));
+            last_tag = Some(tag);
+        }
+        // One that does not decode was altered, and admits no one.
+        if packed
+            .as_ref()
+            .is_some_and(|it| it.as_ref().is_none_or(|it| it.place(want.space, &want.key).is_some()))
+        {
+            return Ok(Some(lock_key(want.space, &want.key)[..].into()));
+        }
         let lock = lock_key(want.space, &want.key);
         if let Some(held) = rows.get(Space::Locks, &lock)?
             && share(Some(Held::decode(&held)), want, rows)?.is_none()
@@ -81,7 +95,13 @@ fn names_a_locked_row(
         .filter(|op| is_own(once::keeper(op)))
         .filter_map(once::key_of)
         .map(|id| lock_key(Space::Once, &id));
-    for lock in named.filter(|key| is_own(key)).map(|key| lock_key(Space::Data, key)).chain(ids) {
+    let (named, mut last_tag) = (named.filter(|key| is_own(key)), None);
+    let locks = named.flat_map(|key| {
+        let tag = keys::group(key);
+        let packed = (last_tag.replace(tag) != Some(tag)).then(|| packed_key(tag));
+        packed.into_iter().chain([lock_key(Space::Data, key)])
+    });
+    for lock in locks.chain(ids) {
         if rows.get(Space::Locks, &lock)?.is_some() {
             return Ok(true);
         }
@@ -159,22 +179,32 @@ pub(crate) fn listable(
     })
 }
 
-/// The first row in `span` whose lock `counts`.
+/// A row in `span` whose lock `counts`, of the first tag that has any.
 fn first_lock(
     span: &Span,
     reverse: bool,
     counts: impl Fn(Space, Held) -> bool,
     rows: &mut dyn Rows,
 ) -> Result<Option<(Space, Bytes)>, DiskError> {
-    let mut found = None;
-    if rows.may_have_locks() && !span.is_empty() {
-        rows.scan(Space::Locks, &once::span(span), reverse, &mut |key, value| {
-            if let Some((held, Subject::Lock(space, row))) = value.and_then(|it| Some((it, subject(key)?)))
-                && counts(space, Held::decode(held))
-            {
-                found = Some((space, row));
-            }
-            found.is_none()
+    if !rows.may_have_locks() || span.is_empty() {
+        return Ok(None);
+    }
+    let stored = once::span(span);
+    let lock_in = |key: &[u8], value: &[u8]| match subject(key)? {
+        Subject::Lock(space, row) => counts(space, Held::decode(value)).then_some((space, row)),
+        Subject::Packed(tag) => {
+            let Some(packed) = Packed::decode(value) else { return Some((Space::Data, tag)) };
+            let mut locks = packed.holder.locks.into_iter().map(|(space, row, _)| (space, row));
+            locks.find(|(space, row)| counts(*space, Held::Write) && stored.contains(&lock_key(*space, row)))
+        }
+        _ => None,
+    };
+    // A span that begins within a tag leaves out that tag's packed holder.
+    let before = packed_key(keys::group(&span.start));
+    let mut found = rows.get(Space::Locks, &before)?.and_then(|value| lock_in(&before, &value));
+    if reverse || found.is_none() {
+        rows.scan(Space::Locks, &stored, reverse, &mut |key, value| {
+            value.and_then(|value| lock_in(key, value)).map(|lock| found = Some(lock)).is_none()
         })?;
     }
     Ok(found)

@@ -22,5 +22,5 @@ pub(crate) use bounds::{check, step_bytes, step_keys, told_bytes};
 pub(crate) use conflict::{Listable, listable};
 pub use conflict::{awaited_span, conflict};
 pub(crate) use steps::run;
-pub use steps::{Given, first_outcome, resolved_by, shares};
+pub use steps::{Given, first_outcome, holds_any, resolved_by, shares};
 pub use wants::{named_keys, tag_of, wanted_by, wants};

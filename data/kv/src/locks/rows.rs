@@ -5,12 +5,14 @@
 //! the lock on an id:    escaped tag | 00 01 | id      the same
 //! a holder:             escaped tag | 00 02 | name    what one transaction has locked in the tag
 //! an outcome:           escaped tag | 00 03 | name    what one that committed in the tag changes elsewhere
+//! a packed holder:      escaped tag | 00 04           a holder whose locks have no rows of their own
 //! ```
 //!
-//! A lock only counts its holders, so sharing a busy key costs the same however many others do.
+//! A lock only counts its holders, so sharing a busy key costs the same however many others do. Most tags have one holder
+//! at a time, which shares nothing. That one is [`Packed`].
 
 use countersign_types::disk::Space;
-use countersign_types::transaction::{Mode, Name, Since};
+use countersign_types::transaction::{Mode, Name, Since, Want};
 use countersign_types::{Bytes, codec, keys};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,7 @@ const ON_KEY: [u8; 2] = [0x00, 0x00];
 const ON_ID: [u8; 2] = [0x00, 0x01];
 const HOLDER: [u8; 2] = [0x00, 0x02];
 const OUTCOME: [u8; 2] = [0x00, 0x03];
+const PACKED: [u8; 2] = [0x00, 0x04];
 
 /// What a row is about.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +32,7 @@ pub enum Subject {
     Lock(Space, Bytes),
     Holder(Bytes, Name),
     Outcome(Bytes, Name),
+    Packed(Bytes),
 }
 
 /// The key of the lock on a client's key or on a kept id.
@@ -52,7 +56,12 @@ pub fn outcome_key(home: &[u8], name: Name) -> Key {
     codec::with_encoding(&name, |name| joined(home, OUTCOME, name))
 }
 
-/// What the keys of all holders in a tag begin with.
+#[inline]
+pub fn packed_key(tag: &[u8]) -> Key {
+    joined(tag, PACKED, &[])
+}
+
+/// What the keys of a tag's other holders begin with.
 pub fn holders_prefix(tag: &[u8]) -> Key {
     joined(tag, HOLDER, &[])
 }
@@ -75,6 +84,25 @@ pub fn subject(key: &[u8]) -> Option<Subject> {
         ON_ID => Some(Subject::Lock(Space::Once, once::key(&first, rest))),
         HOLDER => Some(Subject::Holder(first.into(), codec::decode(rest).ok()?)),
         OUTCOME => Some(Subject::Outcome(first.into(), codec::decode(rest).ok()?)),
+        PACKED if rest.is_empty() => Some(Subject::Packed(first.into())),
+        _ => None,
+    }
+}
+
+/// The tag, the name and the locks of a holder of either kind.
+pub fn holder_in(key: &[u8], value: &[u8]) -> Option<(Bytes, Name, Holder)> {
+    match subject(key)? {
+        Subject::Holder(tag, name) => Some((tag, name, codec::decode(value).ok()?)),
+        Subject::Packed(tag) => Packed::decode(value).map(|it| (tag, it.name, it.holder)),
+        _ => None,
+    }
+}
+
+/// For the row of a holder or an outcome: a key that no other transaction's row ever has.
+pub fn own_key(key: &[u8], value: &[u8]) -> Option<Bytes> {
+    match *once::after_group(key).first_chunk()? {
+        HOLDER | OUTCOME => Some(key.into()),
+        PACKED => Some([key, value.get(..size_of::<Name>()).unwrap_or_default()].concat().into()),
         _ => None,
     }
 }
@@ -88,8 +116,8 @@ pub fn stored_tag(key: &[u8]) -> &[u8] {
     }
 }
 
-pub fn is_holder(key: &[u8]) -> bool {
-    once::after_group(key).starts_with(&HOLDER)
+pub fn is_packed(key: &[u8]) -> bool {
+    once::after_group(key) == PACKED
 }
 
 pub fn is_outcome(key: &[u8]) -> bool {
@@ -105,6 +133,32 @@ pub struct Holder {
     pub locks: Vec<(Space, Bytes, Mode)>,
     /// For each add lock, the balance that the home was given.
     pub balances: Vec<i64>,
+}
+
+/// A holder with a few locks that it shares with no one. Others may hold the rest of its tag in the usual way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed {
+    pub name: Name,
+    /// A bit for each of its locks that is [`Held::Ruled`].
+    pub(super) ruled: u32,
+    pub holder: Holder,
+}
+
+impl Packed {
+    /// An id that it only looks for may as well be its own, since only a repeat names that too.
+    pub(super) fn fits(wants: &[Want]) -> bool {
+        wants.len() <= u32::BITS as usize
+            && wants.iter().all(|it| it.mode == Mode::Write || it.space == Space::Once)
+    }
+
+    pub(super) fn decode(stored: &[u8]) -> Option<Self> {
+        codec::decode::<Self>(stored).ok().filter(|it| it.holder.locks.len() <= u32::BITS as usize)
+    }
+
+    /// Where this row is among its locks.
+    pub(super) fn place(&self, space: Space, key: &[u8]) -> Option<usize> {
+        self.holder.locks.iter().position(|it| it.0 == space && *it.1 == *key)
+    }
 }
 
 /// How a row is locked.

@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 
 use countersign_types::command::{Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
-use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Name, Need, Share, TagStep, Told};
+use countersign_types::transaction::{
+    Ask, Decide, Each, Finish, Lock, Mode, Name, Need, Share, TagStep, Told,
+};
 use countersign_types::{Bytes, Span, codec};
 use serde::Serialize;
 
 use super::bounds::{REMEMBERED_ROWS_BYTES, rows_bytes, told_bytes};
-use super::conflict::{share, stops_decision};
-use super::rows::{Held, Holder, holder_key, is_outcome, lock_key, outcome_key};
+use super::conflict::{first_in_the_way, share, stops_decision};
+use super::rows::{Held, Holder, Packed, holder_key, is_outcome, lock_key, outcome_key, packed_key};
 use super::wants::{tag_of, wants};
 use crate::draft::Draft;
 use crate::execute::adjust;
@@ -19,8 +21,9 @@ use crate::limits::{MAX_COMMAND_BYTES, MAX_REPLY_BYTES};
 use crate::once::{self, Kept};
 use crate::{Clock, execute_all, parse_integer};
 
+/// In a range with these `bounds`.
 pub(crate) fn run(
-    TagStep { tag, ask }: &TagStep,
+    (TagStep { tag, ask }, bounds): (&TagStep, &Span),
     clock: Clock,
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
@@ -28,11 +31,12 @@ pub(crate) fn run(
     if let Ask::Decide(step) = ask {
         return decide(tag, step, clock, source, effects);
     }
-    let mut draft = Draft::new(source, effects);
+    let (mut draft, mut ruled) = (Draft::new(source, effects), Vec::new());
     let told = match ask {
         Ask::DecideEach(each) => decide_each(tag, each, clock, &mut draft)?,
-        Ask::Lock(step) => lock(tag, step, &mut draft)?,
-        Ask::Finish(step) => finish(tag, step, clock, &mut draft).map(|()| Told::Done)?,
+        Ask::Each(steps) => each(steps, bounds, clock, &mut draft, &mut ruled)?,
+        Ask::Lock(step) => lock(tag, step, clock, &mut draft)?,
+        Ask::Finish(step) => finish(tag, step, clock, &mut draft, &mut ruled)?,
         Ask::Find { name, home } if home == tag => {
             Told::Found(draft.get(Space::Locks, &outcome_key(home, *name))?.is_some())
         }
@@ -45,11 +49,44 @@ pub(crate) fn run(
         Ask::Decide(_) => unreachable!("it has a draft of its own"),
     };
     let fault = if let Told::Refused(fault) = told { Some(fault) } else { None };
-    let told = draft.finish(fault).map_or(told, Told::Refused);
-    if let Ask::Finish(_) = ask {
-        super::rulings::record_freed(effects, source)?;
+    if let Some(fault) = draft.finish(fault) {
+        return Ok(Told::Refused(fault));
     }
+    super::rulings::record_freed(ruled, effects, source)?;
     Ok(told)
+}
+
+/// A part that breaks a limit undoes them all.
+fn each(
+    Each { finishes, locks }: &Each,
+    bounds: &Span,
+    clock: Clock,
+    draft: &mut Draft,
+    ruled: &mut Vec<(Space, Bytes)>,
+) -> Result<Told, DiskError> {
+    let (mut replies, mut reply_bytes) = (Vec::with_capacity(finishes.len() + locks.len()), 0);
+    for (tag, step) in finishes {
+        replies.push(if bounds.contains(tag) {
+            finish(tag, step, clock, draft, ruled)?
+        } else {
+            Told::Apart
+        });
+    }
+    for (tag, step) in locks {
+        let may_run = bounds.contains(tag) && first_in_the_way(&step.wants, draft)?.is_none();
+        let told = if may_run { lock(tag, step, clock, draft)? } else { Told::Apart };
+        reply_bytes += told_bytes(&told);
+        if matches!(told, Told::Refused(_)) || reply_bytes > MAX_REPLY_BYTES / 2 {
+            return Ok(Told::Refused(Fault::ReplyTooLarge));
+        }
+        replies.push(told);
+    }
+    Ok(Told::Each(replies))
+}
+
+/// Whether the transaction holds any locks in the tag.
+pub fn holds_any(tag: &[u8], Lock { name, home, .. }: &Lock, rows: &mut dyn Rows) -> Result<bool, DiskError> {
+    Ok(holder(tag, *name, home, rows)?.is_some())
 }
 
 /// The name that a range must never decide after this reply. The range keeps those apart from its rows, since a name
@@ -92,27 +129,39 @@ fn shared_lock(lock: &[u8], mode: Mode, draft: &mut Draft) -> Result<Option<Held
 fn lock(
     tag: &[u8],
     Lock { name, since, home, wants, .. }: &Lock,
+    clock: Clock,
     draft: &mut Draft,
 ) -> Result<Told, DiskError> {
     let (mut given, mut locks, mut balances) = (Vec::new(), Vec::with_capacity(wants.len()), Vec::new());
+    let packed = packed_key(tag);
+    let packs = clock.packs_locks && Packed::fits(wants) && draft.get(Space::Locks, &packed)?.is_none();
     for want in wants {
-        let (space, key, lock) = (want.space, &want.key, lock_key(want.space, &want.key));
-        let held = shared_lock(&lock, want.mode, draft)?;
-        // Only a draft that has read too much can show a conflict that the caller did not see.
-        let Some(held) = share(held, want, draft)? else { return Ok(Told::Refused(Fault::ReadsTooMuch)) };
-        draft.put(Space::Locks, lock[..].into(), Some(stored(&held)));
-        locks.push((space, key.clone(), if held == Held::Write { Mode::Write } else { want.mode }));
+        let (space, key) = (want.space, &want.key);
+        let mut mode = want.mode;
+        if !packs {
+            let lock = lock_key(space, key);
+            let held = shared_lock(&lock, mode, draft)?;
+            // Only a draft that has read too much can show a conflict that the caller did not see.
+            let Some(held) = share(held, want, draft)? else { return Ok(Told::Refused(Fault::ReadsTooMuch)) };
+            draft.put(Space::Locks, lock[..].into(), Some(stored(&held)));
+            mode = if held == Held::Write { Mode::Write } else { mode };
+        }
+        locks.push((space, key.clone(), mode));
         let value = match want.need {
             Need::Nothing => None,
             Need::Presence => draft.get(space, key)?.map(|_| Bytes::new()),
             Need::Length => draft.get(space, key)?.map(|value| value.len().to_string().into()),
             Need::Value => draft.get(space, key)?,
         };
-        balances.extend(matches!(held, Held::Add(_)).then(|| balance(value.as_ref())));
+        balances.extend(matches!(mode, Mode::Add { .. }).then(|| balance(value.as_ref())));
         given.extend(value.is_some().then(|| Effect { space, key: key.clone(), value }));
     }
     let holder = Holder { since: *since, home: home.clone(), locks, balances };
-    draft.put(Space::Locks, holder_key(tag, *name)[..].into(), Some(stored(&holder)));
+    let (key, value) = match packs {
+        true => (packed, stored(&Packed { name: *name, ruled: 0, holder })),
+        false => (holder_key(tag, *name), stored(&holder)),
+    };
+    draft.put(Space::Locks, key[..].into(), Some(value));
     Ok(if rows_bytes(&given) > MAX_REPLY_BYTES {
         Told::Refused(Fault::ReplyTooLarge)
     } else {
@@ -180,7 +229,8 @@ fn decide_each(home: &Bytes, each: &[Decide], clock: Clock, draft: &mut Draft) -
 pub fn shares(home: &[u8], ops: &[Op], mut rows: Vec<Effect>) -> Vec<Share> {
     rows.sort_unstable_by(|one, other| (one.space, &one.key).cmp(&(other.space, &other.key)));
     // The time only dates ids, and `Finish` dates those again.
-    let (clock, mut changes) = (Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false }, Vec::new());
+    let (clock, mut changes) =
+        (Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: false }, Vec::new());
     execute_all(ops, clock, &mut Given(&rows), &mut changes).expect("the rows are in memory");
     changes.retain(|it| *tag_of(it.space, &it.key) != *home);
     by_tag(changes)
@@ -260,28 +310,46 @@ fn find<'a>(sorted: &'a [Effect], space: Space, key: &[u8]) -> Option<&'a Effect
     sorted.binary_search_by(|row| (row.space, &row.key[..]).cmp(&(space, key))).ok().map(|at| &sorted[at])
 }
 
+/// With the marks of its [ruled](Packed::ruled) locks, if it is packed.
+///
 /// Any other range would say that the transaction has not committed, so only its own home's word counts.
-fn holder(tag: &[u8], name: Name, home: &[u8], draft: &mut Draft) -> Result<Option<Holder>, DiskError> {
-    let holder =
-        draft.get(Space::Locks, &holder_key(tag, name))?.and_then(|it| codec::decode::<Holder>(&it).ok());
-    Ok(holder.filter(|holder| *holder.home == *home))
+fn holder(
+    tag: &[u8],
+    name: Name,
+    home: &[u8],
+    rows: &mut dyn Rows,
+) -> Result<Option<(Holder, Option<u32>)>, DiskError> {
+    let found = match rows.get(Space::Locks, &packed_key(tag))?.and_then(|it| Packed::decode(&it)) {
+        Some(packed) if packed.name == name => Some((packed.holder, Some(packed.ruled))),
+        _ => rows
+            .get(Space::Locks, &holder_key(tag, name))?
+            .and_then(|it| Some((codec::decode(&it).ok()?, None))),
+    };
+    Ok(found.filter(|(holder, _)| *holder.home == *home))
 }
 
-/// Without the locks it writes nothing, so any number of routers may send it, however late.
+/// Without the locks it writes nothing, so any number of routers may send it, however late. The rows that it frees join `ruled`
+/// if operators have ruled on them.
 fn finish(
     tag: &[u8],
     Finish { name, home, changes }: &Finish,
     clock: Clock,
     draft: &mut Draft,
-) -> Result<(), DiskError> {
-    let Some(Holder { locks, balances, .. }) = holder(tag, *name, home, draft)? else { return Ok(()) };
-    draft.put(Space::Locks, holder_key(tag, *name)[..].into(), None);
+    ruled: &mut Vec<(Space, Bytes)>,
+) -> Result<Told, DiskError> {
+    let Some((Holder { locks, balances, .. }, packed)) = holder(tag, *name, home, draft)? else {
+        return Ok(Told::Done);
+    };
+    let row = if packed.is_some() { packed_key(tag) } else { holder_key(tag, *name) };
+    draft.put(Space::Locks, row[..].into(), None);
     let mut balances = balances.into_iter();
-    for (space, key, mode) in locks {
+    for (at, (space, key, mode)) in locks.into_iter().enumerate() {
         let given = matches!(mode, Mode::Add { .. }).then(|| balances.next()).flatten().unwrap_or(0);
-        let lock = lock_key(space, &key);
-        let left = shared_lock(&lock, mode, draft)?.and_then(|held| held.without(mode));
-        draft.put(Space::Locks, lock[..].into(), left.as_ref().map(stored));
+        let ends_ruled = match packed {
+            Some(marks) => marks >> at & 1 == 1,
+            None => unlock(&lock_key(space, &key), mode, draft)?,
+        };
+        ruled.extend(ends_ruled.then(|| (space, key.clone())));
         match (mode, find(changes, space, &key).map(|change| change.value.clone())) {
             (Mode::Read, _) | (_, None) => {}
             // Others may have changed the balance since the home saw it. The lock has made sure that this passes.
@@ -296,7 +364,15 @@ fn finish(
             (Mode::Write, Some(value)) => draft.put(space, key, value),
         }
     }
-    Ok(())
+    Ok(Told::Done)
+}
+
+/// Returns whether that has ended a lock which was [`Held::Ruled`].
+fn unlock(lock: &[u8], mode: Mode, draft: &mut Draft) -> Result<bool, DiskError> {
+    let held = draft.get(Space::Locks, lock)?.map(|held| Held::decode(&held));
+    let left = held.filter(|_| mode != Mode::Write).and_then(|held| held.without(mode));
+    draft.put(Space::Locks, lock.into(), left.as_ref().map(stored));
+    Ok(left.is_none() && matches!(held, Some(Held::Ruled { .. })))
 }
 
 fn resolve(home: &[u8], name: Name, draft: &mut Draft) -> Result<Told, DiskError> {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use countersign_kv::locks::rows::lock_key;
+use countersign_kv::locks::rows::{lock_key, packed_key};
 use countersign_raft::{Index, Position, Term};
 use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
@@ -20,7 +20,7 @@ use countersign_types::marks::Marks;
 use countersign_types::sessions::{self, Sessions, Ticket};
 use countersign_types::transaction::{Name, Resolved, Told};
 use countersign_types::wire::replica::{Inspection, Job, LongRead, Meaning, Summary, Written};
-use countersign_types::{Bytes, Millis, Span, prefetch};
+use countersign_types::{Bytes, Millis, Span, keys, prefetch};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
@@ -310,7 +310,9 @@ impl Ahead {
     }
 
     fn changes_lock(&self, key: &[u8]) -> bool {
-        self.has_locks && self.find(Space::Locks, &lock_key(Space::Data, key)).is_some()
+        let is_changed = |lock: &[u8]| self.find(Space::Locks, lock).is_some();
+        self.has_locks
+            && (is_changed(&lock_key(Space::Data, key)) || is_changed(&packed_key(keys::group(key))))
     }
 
     /// Adds the outcome of the next entry, which is of `term`.

@@ -81,8 +81,10 @@ pub fn on_newest<T>(
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
 /// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    let (clock, effects) =
-        (Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false }, &mut Vec::new());
+    let (clock, effects) = (
+        Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: false },
+        &mut Vec::new(),
+    );
     // A command that stops early now may go further then, as when its id has expired or a lock has gone.
     let mut read_bytes = 0;
     for (space, key) in named_rows(it) {
@@ -101,14 +103,10 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
 /// The rows that a command names and may read.
 fn named_rows(command: &Command) -> Vec<(Space, Bytes)> {
     match command {
-        Command::Across(step) if let Ask::Finish(finish) = &step.ask => finish
-            .changes
-            .iter()
-            .filter(|it| it.space == Space::Data)
-            .map(|it| (it.space, it.key.clone()))
-            .collect(),
-        Command::Across(_) => {
-            kv::locks::wanted_by(command).iter().map(|it| (it.space, it.key.clone())).collect()
+        Command::Across(step) => {
+            let changes = step.finishes().flat_map(|(_, finish)| &finish.changes);
+            let changed = changes.filter(|it| it.space == Space::Data).map(|it| (it.space, it.key.clone()));
+            changed.chain(kv::locks::wanted_by(command).iter().map(|it| (it.space, it.key.clone()))).collect()
         }
         _ => {
             let reading = command.ops().iter().filter(|op| !matches!(op, Op::Set { .. }));

@@ -78,6 +78,7 @@ impl Payload {
         };
         let marks_steps =
             decision == Decision::RunAndMarkSteps && kv::reordered::has_steps_in_one_tag(&sealed.command);
+        let packs_locks = decision == Decision::RunAndPackLocks;
         let job = match (decision, sealed.command) {
             (Decision::Abort, command) => Job::Abort(command),
             (Decision::Piece(piece), Command::Purge { span }) => {
@@ -91,7 +92,7 @@ impl Payload {
             }
             (_, command) => Job::Write(command),
         };
-        let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0, marks_steps };
+        let clock = Clock { now_ms: clock_ms, once_ms, slack_ms: 0, marks_steps, packs_locks };
         let work = Work {
             job,
             ticket,
@@ -137,7 +138,8 @@ impl Work {
             Job::Read(_, fingerprint, _) => read_claim(fingerprint),
             _ => claim(job.command(), reply, &written.effects),
         };
-        let clock = Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0, marks_steps: false };
+        let clock =
+            Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0, marks_steps: false, packs_locks: false };
         let Seal { sender, charter, former, .. } = seal;
         let stamp = matches!(job, Job::OpenBy(_)).then(Stamp::default);
         let stated = Some((written, seal).into());

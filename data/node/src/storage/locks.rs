@@ -11,11 +11,12 @@ mod table;
 use std::any::Any;
 use std::collections::VecDeque;
 
-use countersign_kv::locks::rows::lock_key;
+use countersign_kv::locks::rows::{lock_key, packed_key};
 use countersign_types::disk::{
     AtHand, DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Staged, Store, Usage, Visit,
 };
 use countersign_types::encryption::Encryption;
+use countersign_types::keys::group;
 use countersign_types::{Bytes, Span};
 
 use table::{Row, Table};
@@ -118,11 +119,16 @@ impl Store for WithLocks {
         if space == Space::Locks { Some(self.lock_row(key)) } else { self.store.get_cached(space, key) }
     }
 
-    /// It lends no locked key, so that the short path for reads leaves those to the path that checks locks.
+    /// It lends no key that may be locked, so that the short path for reads leaves those to the path that checks locks.
     fn lend<'a>(&'a mut self, keys: &[&[u8]], values: &mut [AtHand<'a>]) {
         self.store.lend(keys, values);
         if self.rows.tag_count() > 0 {
-            let is_locked = |key: &[u8]| self.rows.get(&lock_key(Space::Data, key)).is_some();
+            let is_locked = |key: &[u8]| {
+                let (packed, lock) = (packed_key(group(key)), || lock_key(Space::Data, key));
+                self.rows
+                    .of_tag(&packed)
+                    .is_some_and(|it| it.contains_key(&packed[..]) || it.contains_key(&lock()[..]))
+            };
             keys.iter().zip(values).filter(|(key, _)| is_locked(key)).for_each(|(_, value)| *value = None);
         }
     }

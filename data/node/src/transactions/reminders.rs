@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use countersign_kv::locks::rows::{Holder, Subject, is_holder, is_outcome, subject};
+use countersign_kv::locks::rows::{Subject, holder_in, own_key, subject};
 use countersign_types::command::{Command, Route};
 use countersign_types::disk::{DiskError, Space};
+use countersign_types::transaction::Name;
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
-use countersign_types::{Bytes, Millis, Peer, RangeId, Span, codec};
+use countersign_types::{Bytes, Millis, Peer, RangeId, Span};
 
 use crate::executor::Executor;
 use crate::limits::*;
@@ -49,9 +50,8 @@ impl Reminders {
     #[inline]
     pub fn note(&mut self, from: Peer, command: &Command, now_ms: Millis) {
         let Command::Across(step) = command else { return };
-        if let Some(driver) =
-            command.seniority().map(|it| it.1).or(step.decisions().first().map(|it| it.name.driver))
-        {
+        let names = step.locks().map(|(_, lock)| lock.name).chain(step.decisions().iter().map(|it| it.name));
+        for Name { driver, .. } in names.take(1) {
             self.owners.insert(driver, (from, now_ms));
         }
     }
@@ -98,15 +98,15 @@ impl Reminders {
     ) -> Result<Vec<(Bytes, Hint)>, DiskError> {
         let (before, now_ms, mut old) = (std::mem::take(&mut self.seen), env.clock.steady_ms, Vec::new());
         services.store.scan(Space::Locks, &Span::default(), false, &mut |key, value| {
-            let Some(value) = value.filter(|_| is_holder(key) || is_outcome(key)) else { return true };
-            let earlier = before.get(key).copied();
-            self.seen.insert(key.into(), earlier.unwrap_or(Seen { since_ms: now_ms, named_ms: 0 }));
+            let Some((value, row)) = value.and_then(|it| Some((it, own_key(key, it)?))) else { return true };
+            let earlier = before.get(&row).copied();
+            self.seen.insert(row.clone(), earlier.unwrap_or(Seen { since_ms: now_ms, named_ms: 0 }));
             let is_led = |hint: &Hint| {
                 let route = Route::At(hint.tag.as_ref().unwrap_or(&hint.home));
                 let range = replicas.route(env.chain.map().route(route), route);
                 range.and_then(|range| replicas.state(range)).is_some_and(|copy| copy.serves())
             };
-            old.extend(earlier.and_then(|_| hint(key, value)).filter(is_led).map(|hint| (key.into(), hint)));
+            old.extend(earlier.and_then(|_| hint(key, value)).filter(is_led).map(|hint| (row, hint)));
             true
         })?;
         Ok(old)
@@ -138,9 +138,8 @@ impl Reminders {
 fn hint(key: &[u8], value: &[u8]) -> Option<Hint> {
     match subject(key)? {
         Subject::Outcome(home, name) => Some(Hint { name, home, tag: None }),
-        Subject::Holder(tag, name) => {
-            Some(Hint { name, home: codec::decode::<Holder>(value).ok()?.home, tag: Some(tag) })
+        _ => {
+            holder_in(key, value).map(|(tag, name, holder)| Hint { name, home: holder.home, tag: Some(tag) })
         }
-        Subject::Lock(..) => None,
     }
 }

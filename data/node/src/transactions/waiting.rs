@@ -11,13 +11,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
-use countersign_kv::locks::rows::{self, Holder, Subject, lock_key};
-use countersign_kv::locks::{awaited_span, tag_of, wanted_by};
+use countersign_kv::locks::rows::{self, Holder, lock_key};
+use countersign_kv::locks::{awaited_span, holds_any, tag_of, wanted_by};
 use countersign_types::command::Command;
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::transaction::{Ask, Lock, Mode, Since};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
-use countersign_types::{Bytes, Millis, RangeId, Span, codec, keys};
+use countersign_types::{Bytes, Millis, RangeId, Span, keys};
 
 use crate::executor::Executor;
 use crate::limits::*;
@@ -73,23 +73,31 @@ impl Waiting {
         !self.woken.is_empty()
     }
 
-    /// Sees each call before it runs, and says whether it must let an older command go first.
+    /// Sees each call before it runs, and says whether it must let an older command go first. Steps that share an entry cannot wait,
+    /// since that command may need one of them. So they are marked to be sent back.
     #[inline]
-    pub fn must_yield(&mut self, call: &Call, executor: &mut Executor) -> Result<bool, DiskError> {
+    pub fn must_yield(&mut self, call: &mut Call, executor: &mut Executor) -> Result<bool, DiskError> {
         let now_ms = executor.env.clock.steady_ms;
-        let Some((since, _)) = call.command.seniority() else {
+        let Command::Across(step) = &call.command else {
             if !self.reserved.is_empty() {
                 locks_of(&call.command).into_iter().for_each(|lock| self.end_reservation(lock));
             }
             return Ok(false);
         };
-        if since > self.youngest.0 || now_ms >= self.youngest.1 + LOCK_WAIT_MS {
+        let ages = step.locks().map(|(_, lock)| lock.since).chain(call.command.seniority().map(|it| it.0));
+        if let Some(since) =
+            ages.max().filter(|&it| it > self.youngest.0 || now_ms >= self.youngest.1 + LOCK_WAIT_MS)
+        {
             self.youngest = (since, now_ms);
         }
-        // Those in the queue may be waiting for the very lock that a repeat was granted before.
-        Ok(!self.is_empty()
-            && self.is_behind_older(call)
-            && !is_granted(&call.command, &mut *executor.services.store)?)
+        let mut is_behind = false;
+        for (tag, lock) in step.locks().filter(|_| !self.is_empty()) {
+            // Those in the queue may be waiting for the very lock that a repeat was granted before.
+            is_behind |= self.is_behind_older((tag, lock), call.place.as_deref().copied())
+                && !holds_any(tag, lock, &mut *executor.services.store)?;
+        }
+        call.must_part = is_behind && matches!(step.ask, Ask::Each(_));
+        Ok(is_behind && !call.must_part)
     }
 
     fn end_reservation(&mut self, lock: Bytes) {
@@ -98,18 +106,19 @@ impl Waiting {
         }
     }
 
-    /// Whether the call would take a lock that an older command waits for.
-    fn is_behind_older(&self, call: &Call) -> bool {
-        let Command::Across(step) = &call.command else { return false };
-        let Ask::Lock(Lock { since, name, wants, .. }) = &step.ask else { return false };
-        let place = call.place.as_deref().copied();
+    /// Whether the step would take a lock that an older command waits for.
+    fn is_behind_older(
+        &self,
+        (tag, Lock { since, name, wants, .. }): (&Bytes, &Lock),
+        place: Option<Place>,
+    ) -> bool {
         let place =
             place.unwrap_or(Place { since: *since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
         let is_awaited = |lock: &[u8]| {
             self.reserved.contains_key(lock)
                 || self.by_lock.get(lock).is_some_and(|places| places.first() < Some(&place))
         };
-        let tag = keys::span_of_group(&step.tag);
+        let tag = keys::span_of_group(tag);
         wants.iter().any(|want| is_awaited(&lock_key(want.space, &want.key)))
             || self.spans.range(..place).any(|(_, span)| span.overlaps(&tag))
     }
@@ -149,8 +158,18 @@ impl Waiting {
         if has_waited { self.clear_way(place, executor) } else { Ok(()) }
     }
 
-    /// The lock has been freed, or has lost a holder.
-    pub fn wake(&mut self, lock: Bytes) {
+    /// A step has freed the lock in this row, or taken a holder off it. A packed holder may have had any lock of its tag.
+    pub fn note_freed(&mut self, row: Bytes) {
+        if !rows::is_packed(&row) {
+            return self.wake(row);
+        }
+        let tag = rows::stored_tag(&row);
+        let locks = self.by_lock.range::<[u8], _>((Bound::Included(tag), Unbounded)).map(|(lock, _)| lock);
+        self.woken
+            .extend(locks.take_while(|it| rows::stored_tag(it) == tag).map(|it| (it.clone(), Unbounded)));
+    }
+
+    fn wake(&mut self, lock: Bytes) {
         if self.by_lock.contains_key(&lock) {
             self.woken.insert(lock, Unbounded);
         }
@@ -263,12 +282,6 @@ fn locks_of(command: &Command) -> Vec<Bytes> {
     queued.map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect()
 }
 
-fn is_granted(command: &Command, store: &mut dyn Rows) -> Result<bool, DiskError> {
-    let Command::Across(step) = command else { return Ok(false) };
-    let Ask::Lock(Lock { name, .. }) = step.ask else { return Ok(false) };
-    Ok(store.get(Space::Locks, &rows::holder_key(&step.tag, name))?.is_some())
-}
-
 fn may_hold_locks(command: &Command) -> bool {
     let is_first = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Lock(Lock { is_only_one: true, .. })));
     command.seniority().is_some() && !is_first
@@ -283,20 +296,18 @@ fn in_the_way(
 ) -> Result<Vec<Hint>, DiskError> {
     let (Command::Across(step), Some(own)) = (command, command.seniority()) else { return Ok(Vec::new()) };
     let mut hints = Vec::new();
-    store.scan(
-        Space::Locks,
-        &Span::prefixed(&rows::holders_prefix(&step.tag)),
-        false,
-        &mut |key, value| {
-            if let Some(Subject::Holder(tag, name)) = rows::subject(key)
-                && let Some(Ok(Holder { since, home, locks, .. })) = value.map(codec::decode)
-                && (since, name.driver) > own
-                && locks.iter().any(|(space, key, _)| awaited.contains(&lock_key(*space, key)[..]))
-            {
-                hints.push(Hint { name, home, tag: Some(tag) });
-            }
-            hints.len() < MAX_HINTS
-        },
-    )?;
+    let mut note = |key: &[u8], value: Option<&[u8]>| {
+        if let Some((tag, name, Holder { since, home, locks, .. })) =
+            value.and_then(|it| rows::holder_in(key, it))
+            && (since, name.driver) > own
+            && locks.iter().any(|(space, key, _)| awaited.contains(&lock_key(*space, key)[..]))
+        {
+            hints.push(Hint { name, home, tag: Some(tag) });
+        }
+        hints.len() < MAX_HINTS
+    };
+    let packed = rows::packed_key(&step.tag);
+    note(&packed, store.get(Space::Locks, &packed)?.as_deref());
+    store.scan(Space::Locks, &Span::prefixed(&rows::holders_prefix(&step.tag)), false, &mut note)?;
     Ok(hints)
 }

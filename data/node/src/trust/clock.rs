@@ -41,7 +41,7 @@ pub fn of_entry(summary: &Summary, stated: Clock) -> Clock {
 #[inline]
 pub fn now(copy: &State, env: &Env) -> Clock {
     let (now_ms, once_ms) = (copy.summary.clock.ms(), env.limits().once_ms);
-    of_entry(&copy.summary, Clock { now_ms, once_ms, slack_ms: 0, marks_steps: false })
+    of_entry(&copy.summary, Clock { now_ms, once_ms, slack_ms: 0, marks_steps: false, packs_locks: false })
 }
 
 /// The same clock, for the expiry of ids.

@@ -26,9 +26,15 @@ fn opens(rig: &mut Rig, job: Job, id: SnapshotId) -> bool {
     let run = Run { authors, meaning: countersign_kv::MEANING, once_ms: 0, job, seal };
     rig.log(&Action::Run(Written { client: None, clock_ms: 0, effects: Vec::new() }, run));
     let list = List::load(&rig.shape.span, &mut rig.disk.store()).unwrap();
-    list.listed(countersign_kv::Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false })
-        .iter()
-        .any(|it| it.id == id)
+    list.listed(countersign_kv::Clock {
+        now_ms: 0,
+        once_ms: 0,
+        slack_ms: 0,
+        marks_steps: false,
+        packs_locks: false,
+    })
+    .iter()
+    .any(|it| it.id == id)
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Cluster {
             assert_eq!(countersign_kv::check(command), Ok(()), "a node would refuse this command");
         }
         self.commands_run += 1;
-        let clock = Clock { now_ms: 0, once_ms: 1, slack_ms: 0, marks_steps: false };
+        let clock = Clock { now_ms: 0, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false };
         let mut effects = Vec::new();
         let changed = |(key, mark): &(Bytes, Mark)| !self.marks.holds(key, *mark);
         let reply = match command {
@@ -88,7 +88,7 @@ impl Cluster {
         for key in RANGE_STARTS {
             let (bounds, clock) = (
                 bounds(&Command::Watch { keys: vec![key.into()] }),
-                Clock { now_ms: 0, once_ms: 1, slack_ms: 0, marks_steps: false },
+                Clock { now_ms: 0, once_ms: 1, slack_ms: 0, marks_steps: false, packs_locks: false },
             );
             let opened = countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut self.store);
             opened

@@ -7,7 +7,8 @@ use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
 
-pub const CLOCK: Clock = Clock { now_ms: 5, once_ms: 1_000, slack_ms: 0, marks_steps: true };
+pub const CLOCK: Clock =
+    Clock { now_ms: 5, once_ms: 1_000, slack_ms: 0, marks_steps: true, packs_locks: true };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Table(pub BTreeMap<(Space, Bytes), Bytes>);
@@ -15,10 +16,15 @@ pub struct Table(pub BTreeMap<(Space, Bytes), Bytes>);
 impl Table {
     /// Also returns the keys that the command has written.
     pub fn run(&mut self, command: &Command) -> (Reply, Vec<Bytes>) {
-        let (everything, mut effects) = (Span::default(), Vec::new());
+        self.run_in(command, &Span::default(), false)
+    }
+
+    /// The same in a range with these bounds.
+    pub fn run_in(&mut self, command: &Command, bounds: &Span, packs_locks: bool) -> (Reply, Vec<Bytes>) {
+        let mut effects = Vec::new();
         let reply = match command.writes() {
-            true => kv::write(command, &everything, CLOCK, self, &mut effects).unwrap(),
-            false => kv::read(command, &everything, usize::MAX, self).unwrap(),
+            true => kv::write(command, bounds, Clock { packs_locks, ..CLOCK }, self, &mut effects).unwrap(),
+            false => kv::read(command, bounds, usize::MAX, self).unwrap(),
         };
         if let (Command::Purge { span }, Reply::Purged { .. }) = (command, &reply) {
             let purged = self.0.keys().filter(|(space, key)| *space == Space::Data && span.contains(key));

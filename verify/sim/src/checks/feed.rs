@@ -219,7 +219,7 @@ impl Feed {
                 Rows::from_iter(named.filter_map(|row| Some((row.clone(), self.rows.get(&row)?.clone()))));
             let row = |((space, key), value)| Effect { space, key, value: Some(value) };
             let given = Vec::from_iter(before.clone().into_iter().map(row));
-            let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false };
+            let clock = Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: false };
             // Its id's fingerprint depends on the rules that it ran under.
             let ops = [sent.op.clone(), Op::IdsInAllTags];
             let [(reply, earlier), (_, expected)] = [&ops[..1], &ops].map(|ops| {

@@ -37,8 +37,13 @@ impl Table {
         self.tags.len()
     }
 
+    /// All rows of the same tag as this one.
+    pub fn of_tag(&self, key: &[u8]) -> Option<&BTreeMap<Bytes, Row>> {
+        self.by_tag.get(stored_tag(key))
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<&Row> {
-        self.by_tag.get(stored_tag(key))?.get(key)
+        self.of_tag(key)?.get(key)
     }
 
     pub fn get_mut(&mut self, key: &[u8]) -> Option<&mut Row> {

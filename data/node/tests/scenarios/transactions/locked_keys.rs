@@ -1,6 +1,6 @@
 //! A payment has committed at the bank, and the customer's range still holds the old balance.
 
-use countersign_kv::locks::rows::lock_key;
+use countersign_kv::locks::rows::packed_key;
 use countersign_types::disk::Store;
 use countersign_types::report::Kind;
 use countersign_types::restore::{Restore, RestoreStep, Stage};
@@ -123,7 +123,7 @@ fn a_copy_that_has_lost_a_lock_gets_it_back_from_a_comparison() {
     let [leader, ..] = cluster.voters();
     checkpoint(&mut cluster, leader);
     let mut store = cluster.disk(leader).store();
-    store.write(Space::Locks, &lock_key(Space::Data, ALICE.as_bytes()), None);
+    store.write(Space::Locks, &packed_key(b"{alice}"), None);
     store.checkpoint();
     cluster.disk(leader).complete_all();
     cluster.restart(leader);

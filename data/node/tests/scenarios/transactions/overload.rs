@@ -52,9 +52,14 @@ struct Figures {
     refusals_p99_ms: Millis,
 }
 
+/// Locks and finishes count one each, even if they share an entry.
 fn writes_in(sent: &Sent) -> Option<isize> {
     let Message::Client(ClientMessage::Writes { writes, .. }) = &sent.message else { return None };
-    Some(writes.iter().count() as isize)
+    let steps = |command| match command {
+        Command::Across(step) => (step.locks().count() + step.finishes().count()).max(1) as isize,
+        _ => 1,
+    };
+    Some(writes.iter().map(|it| steps(it.write.open().unwrap().command)).sum())
 }
 
 impl Crowd {
@@ -190,12 +195,12 @@ fn half_of_the_peak_is_served_though_most_payments_need_some_of_a_few_customers(
     assert!(2 * during.served >= most, "{during:?}");
 }
 
-/// Each payment locks one of them and waits for the other, so they too form chains.
+/// Each payment locks one of them and waits for the other, so they too form chains unless they run together.
 #[test]
-fn overload_is_borne_when_a_few_customers_pay_each_other() {
+fn a_few_customers_who_pay_each_other_are_served_beyond_the_peak_of_single_payments() {
     let mut crowd = Crowd { busy: (3, 50), ..Crowd::new(3, 7) };
-    let (during, most) = crowd.overload(PEAK_PER_TICK / 2);
-    assert!(5 * during.served >= 4 * most, "{during:?}");
+    let (during, most) = crowd.overload(PEAK_PER_TICK);
+    assert!(during.served >= most, "{during:?}");
 }
 
 #[test]
