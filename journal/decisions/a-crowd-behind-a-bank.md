@@ -29,4 +29,4 @@ A scenario counts the requests to resolve the holder: 20 waiters sent 20, and no
 
 So the collapse is gone, but **busy customers have lost 38% of their peak,** and p99 is worse. [The line for jammed keys](what-the-line-for-jams-costs.md) is the cause.
 
-**Left.** A thread's first seven payments still lock a hot account, one after another.
+A thread's first seven payments still locked a hot account, one after another. [Both were mended later](what-the-line-for-jams-costs.md#the-cure).

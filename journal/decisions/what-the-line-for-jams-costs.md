@@ -1,6 +1,6 @@
 # What the line for jammed keys costs
 
-> **Routers and commands.** On real processes it is the whole of what busy customers lost, and it halves their rate under overload too. It is still in the product.
+> **Routers and commands.** On real processes it is the whole of what busy customers lost, and it halves their rate under overload too. Payments between a customer and its bank now stay out of it.
 
 [Admission](admission.md) left busy customers' transfers [38% slower](a-crowd-behind-a-bank.md) than at `99e6cc69`. [A patch](what-the-line-for-jams-costs.patch) switches each suspect off.
 
@@ -32,3 +32,13 @@ Every run of 12,000 had 26,000 errors or more.
 **The guess was wrong.** Either way gives back the peak, but with no line at all the overload is served twice as fast. One line runs one transaction at a time, and we infer that payments of two legs form no long chains for it to break.
 
 The line was chosen in simulation, with four legs of which a third fell on 50 customers. There it took 620 payments to 1,150, and let the cluster recover. That load has not been timed on real processes with these switches. If it needs the line, the likely design is to jam keys only for commands that hold one busy key while they wait for another.
+
+## The cure
+
+A transaction has one home. So a line that ran the payments of 32 banks together locked 31 banks, which no one had locked before. All their other payments then blocked, and that kept the keys jammed.
+
+A command now stays out of the line if it locks one tag, and its home is four times as busy as that. It holds nothing while it waits for its lock, so it forms no chain. The guess above, to go by the count of tags alone, was not built. Customers who pay each other also lock one tag, and then wait for a home that others lock. A scenario has those now.
+
+In one run on a crowded machine, 1,024 connections made 5,200 a second before, 8,900 after, and 9,000 with `99e6cc69`. [The next change](one-row-of-locks.md#the-result) has figures from a quiet one.
+
+Of two tags with no hot key, the home is now the one that has been written most, or else the one that keeps no id. So a thread's first payments mostly leave the bank unlocked. Doing that for any number of tags made the four-leg scenario slow to recover, with a p99 of 1,060 ms afterwards.

@@ -1,0 +1,74 @@
+# One row of locks, shared entries, and batches that agree
+
+> **Speed and scale.** A payment's locks take one row in place of four, and batches no longer take cold keys for banks. The targets of twice and four times are missed.
+
+## The problem
+
+A transfer took 227 µs of CPU, against a limit of 22. Pipelined payments among skewed customers made 2,000 to 5,500 a second, with half of the cores idle.
+
+Valgrind counted 764,000 instructions for a transfer on three nodes and a router, with 64 ranges. A plain write has 141,000.
+
+| Part | Thousands of instructions |
+|---|---|
+| SHA-256, which a processor does far quicker than Valgrind | 280 |
+| Running `Lock` and `Finish` | 93 |
+| Keeping ten rows of locks and outcomes | 37 |
+| The driver's taking of replies, and working out of shares | 52, with its SHA-256 |
+
+No function had 5% of a node's time. So only fewer rows, entries or waits could gain.
+
+**The limit for a contended account.** Its payments must run one after another somewhere. At a home that is 8 to 13 µs each, or about 100,000 a second. An account that is locked is held while the home's leader, its follower and the router each run the payment. With three rounds of 1 ms for a batch of 500, that makes about 40 µs, or 25,000 a second.
+
+## What was built
+
+**One row.** A tag's first holder keeps up to 32 exclusive locks in one row. Shared locks and later holders have rows as before, so just the same keys are locked. A waiter still queues under the key that its lock's own row would have. The log's entry says whether a step may do this.
+
+**Shared entries.** The locks and finishes that one range gets in one turn go in one entry. It never waits, and a step that would is sent again by itself. If one of its locks would pass an older command, the leader aborts the entry, and followers allow that. At first they did not, and the range hung. Among 180,000 ranges this helps only the additions to a second busy account.
+
+**Counters that know their keys.** A trace of wide attempts showed records as their first locks, and customers with one payment as their homes. Heat was counted in 16,384 counters by hash. With 32 banks, one cold key in 500 shared a bank's counter, and a batch has thousands. So batches locked in different orders, and lost all their locks when they met. A single payment could lock its bank for the same reason. Each counter now names its key. Of several hot keys, the busiest is left to be locked first, and is not the home.
+
+**Hot locks before cold ones,** where no key stands out. Such batches do meet, and now have less to lose. It costs a round.
+
+## Options, each by itself
+
+[A patch](one-row-of-locks.patch) has the switches. All of these had the old counters. Six nodes and a router had six cores of a quiet 32-vCPU guest, beside two other clusters. Cells give thousands a second in three runs of 2 s. No answer was wrong.
+
+| | One bank, 1,024 connections | 32 banks, skewed, 1,024 | The same, pipelined | Four legs, skewed, 1,024 | The same, pipelined |
+|---|---|---|---|---|---|
+| Neither | 18.3; 18.7; 22.1 | 16.4; 16.3; 15.8 | 8.5; 10.7; 11.4 | 5.5; 6.7; 5.9 | 4.7; 6.6; 7.2 |
+| One row | 23.5; 23.0; 21.9 | 18.7; 18.8; 17.9 | 10.8; 11.7; 10.8 | | 5.9; 6.0; 7.5 |
+| **And shared entries** | 24.1; 22.1; 21.1 | 17.6; 17.3; 19.6 | 11.0; 11.5; 11.9 | 7.0; 6.4; 7.3 | 6.4; 8.0; 6.4 |
+| And a finish waits for its range's next write | 23.6; 22.4; 22.7 | 16.2; 19.7; 19.4 | | | |
+| And a lock does too | 24.3; 22.1; 21.0 | 16.5; 19.1; 18.1 | | | |
+| Both, with hot locks always before cold ones | | | 8.7; 9.0; 8.5 | | 6.2; 6.5; 6.4 |
+| Both, with no line for jams | | | 13.8; 14.8; 14.1 | 7.3; 7.5; 7.7 | 7.1; 7.2; 6.3 |
+| Both, with all hot keys always in that line | | | | 6.4; 6.0; 6.8 | |
+
+So one row gains about 15%. Shared entries gain within the noise, except perhaps with four legs. Waiting for a ride gains nothing, and was left out.
+
+The line for jams stays, since the simulated overload of four legs needs it. That scenario's nodes can serve about 1,350 in 3 s.
+
+| With one row and shared entries | Served | p99 afterwards, ms |
+|---|---|---|
+| No line | 662 | 2,520, and most fail |
+| No line, and the hot key is locked first | 597 | 1,660 |
+| The line | 1,094 | 120 |
+| Its head keeps keys jammed only while commands are refused | 964 | 520 |
+| The first lock is the least of the keys that are about as busy | 695 | 920 |
+| A cold home | 1,019 | 20 |
+| Hot locks before cold ones | 1,447 | 20 |
+| **That where no key stands out, with the new counters** | 1,294 | 20 |
+
+Each is one seed, and the scenario is chaotic.
+
+RESULT
+## What stands in the way
+
+- **A customer's range needs two entries,** on three copies. Committing there would take one. But the reply and the kept id hold the bank's exact balance, which depends on every payment before it.
+- **Wide batches run one after another.** Any two share a busy customer, and two of 2,000 keys among a million share four by chance. A connection's batch cannot be divided, since its order counts. Lending hot keys to one home would end that, and [is still not designed](transactions.md#commands-that-want-one-lock-take-it-together).
+- One step for two tags of one leader was not built. It needs one range, and not only one leader.
+
+## Wrong guesses
+
+- I took entries for the main cost of a wide batch. Sharing them by the dozen gained a tenth at most.
+- I expected finishes to find rides among 64 ranges, and that to save a tenth.
