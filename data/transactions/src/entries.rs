@@ -54,10 +54,6 @@ pub struct Entry<R> {
 }
 
 impl<R> Entry<R> {
-    pub fn lock_count(&self) -> usize {
-        self.locking.len()
-    }
-
     /// With what waits for each of its replies.
     pub fn into_command(self) -> (Command, Vec<R>) {
         let Self { steps: mut each, mut finishing, mut locking, .. } = self;

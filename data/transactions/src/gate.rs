@@ -49,6 +49,8 @@ impl Work {
 pub enum Kind {
     Read,
     Write,
+    /// A write that was [expected](Gate::expect).
+    Planned,
 }
 
 /// Reads do not probe, so those of a range that is down would fill the lane of a node that is not.
@@ -169,16 +171,16 @@ impl Gate {
         lane_of(ranges, tag, Kind::Write).into_iter().for_each(|at| self.lane(at).window.expect(1));
     }
 
-    /// For a request to this key, which stands for so many `steps`. Some of those were [expected](Self::expect).
+    /// For a request to this key, which stands for so many `steps`.
     pub fn note_sent(
         &mut self,
         ranges: &impl Ranges,
         key: &[u8],
-        (kind, steps, expected): (Kind, u32, u32),
+        (kind, steps): (Kind, u32),
         now_ms: Millis,
     ) -> Option<Sent> {
         let lane = lane_of(ranges, key, kind)?;
-        let sent_ms = self.lane(lane).window.note_sent(steps, expected, now_ms);
+        let sent_ms = self.lane(lane).window.note_sent(steps, kind == Kind::Planned, now_ms);
         Some(Sent { lane, steps, sent_ms })
     }
 

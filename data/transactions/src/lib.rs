@@ -113,8 +113,8 @@ enum Request {
         reading: usize,
         part: usize,
     },
-    /// Several steps in one entry, of which so many were [expected](Gate::expect).
-    Each(Vec<Request>, usize),
+    /// Several steps in one entry.
+    Each(Vec<Request>),
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
     Forget,
 }
@@ -228,7 +228,7 @@ impl Driver {
         let (request, sent) = self.requests.remove(request as usize);
         sent.into_iter().for_each(|sent| self.gate.note_result(sent, result.is_ok(), now));
         match request {
-            Request::Each(each, _) => {
+            Request::Each(each) => {
                 for (result, request) in decisions::results(each.len(), decode(result)).into_iter().zip(each)
                 {
                     self.absorb_step(ranges, now, request, result);
@@ -304,14 +304,14 @@ impl Driver {
             self.begin(ranges, now);
         }
         for (attempts, command, deadline_ms) in self.decisions.take() {
-            let (count, purpose) = (attempts.len(), || Purpose::Decide { may_share: true });
+            let purpose = || Purpose::Decide { may_share: true };
             let each = attempts.into_iter().map(|attempt| Request::Step { attempt, purpose: purpose() });
-            self.send(ranges, now, Request::Each(each.collect(), count), command, deadline_ms);
+            self.send(ranges, now, Request::Each(each.collect()), command, deadline_ms);
         }
         for entry in self.entries.take() {
-            let (expected, deadline_ms) = (entry.lock_count(), entry.deadline_ms);
+            let deadline_ms = entry.deadline_ms;
             let (command, each) = entry.into_command();
-            self.send(ranges, now, Request::Each(each, expected), command, deadline_ms);
+            self.send(ranges, now, Request::Each(each), command, deadline_ms);
         }
         if now.steady_ms < self.finished.1 + FORGET_AFTER_MS {
             return;
@@ -420,11 +420,11 @@ impl Driver {
     ) {
         let load = match &request {
             Request::Step { purpose: Purpose::Lock { .. } | Purpose::Decide { .. }, .. } => {
-                Some((Kind::Write, 1, 1))
+                Some((Kind::Planned, 1))
             }
-            Request::Each(each, expected) => Some((Kind::Write, each.len() as u32, *expected as u32)),
-            Request::Finish(_) => Some((Kind::Write, 1, 0)),
-            Request::Read { .. } => Some((Kind::Read, 1, 0)),
+            Request::Each(each) => Some((Kind::Planned, each.len() as u32)),
+            Request::Finish(_) => Some((Kind::Write, 1)),
+            Request::Read { .. } => Some((Kind::Read, 1)),
             Request::Step { .. } | Request::Forget => None,
         };
         let sent = load.and_then(|load| self.gate.note_sent(ranges, key_of(&command), load, now.steady_ms));
@@ -446,6 +446,10 @@ impl Driver {
                 if ranges.has(Feature::SharedSteps)
                     && let Some(class) = Class::of(step, &self.heat) =>
             {
+                // It takes its room now, or the gate would give that to a new command.
+                if let Request::Finish(_) = request {
+                    self.gate.expect(ranges, &step.tag);
+                }
                 self.entries.add((class, ranges.range_of(&step.tag)), request, command, deadline_ms)
             }
             _ => self.send(ranges, now, request, command, deadline_ms),

@@ -74,14 +74,14 @@ impl Window {
     }
 
     /// Returns the time under which it has filed them. A host's turns may overlap, so `now_ms` can be a little behind.
-    pub fn note_sent(&mut self, steps: u32, expected: u32, now_ms: Millis) -> Millis {
+    pub fn note_sent(&mut self, steps: u32, was_expected: bool, now_ms: Millis) -> Millis {
         let filed_ms = self.sent.back().map_or(now_ms, |&(last_ms, _)| last_ms.max(now_ms));
         match self.sent.back_mut() {
             Some((sent_ms, count)) if *sent_ms == filed_ms => *count += steps,
             _ => self.sent.push_back((filed_ms, steps)),
         }
         self.unanswered += steps;
-        self.expected = self.expected.saturating_sub(expected);
+        self.expected = self.expected.saturating_sub(if was_expected { steps } else { 0 });
         self.period.most_used = self.period.most_used.max(self.unanswered + self.expected);
         filed_ms
     }
