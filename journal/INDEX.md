@@ -92,7 +92,7 @@
 - [Cancel a refused write, and offer it while its range is in trouble](decisions/true-refusals.md). No node's word shows that a write was not done.
 - [Giving stock clients no cause to resend a write that succeeded](decisions/what-clients-resend.md). New error words, logins that outlast a change of rights, and deadlines and stops that suit the two libraries that resend whole pipelines.
 - [Two things that no router can tell apart](decisions/what-no-router-can-tell.md). A write that crosses an earlier one's error, and a client's resend without `ONCE`, cannot be stopped by any router. Each looks exactly like a request that must run.
-- [What the line for jammed keys costs](decisions/what-the-line-for-jams-costs.md). On real processes it is the whole of what busy customers lost, and it halves their rate under overload too. It is still in the product.
+- [What the line for jammed keys costs](decisions/what-the-line-for-jams-costs.md). On real processes it is the whole of what busy customers lost, and it halves their rate under overload too. Payments between a customer and its bank now stay out of it.
 - [Writes of many tags take turns](decisions/wide-writes-take-turns.md). A router's thread runs about 2,000 tags' worth of wide writes at a time. The others wait where refusing them costs nothing.
 
 ## Decisions: speed and scale
@@ -122,6 +122,7 @@
 - [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but starved I/O, and was taken out.
 - [A router serves its nodes between its clients](decisions/nodes-between-clients.md). Under mixed traffic it takes about 0.7 ms off the median write, and about 1 ms off the p99 of an ordinary moment. Stalls still set the p99 of a whole run, so no higher rate within 10 ms is shown.
 - [One packet in flight on a congested link](decisions/one-packet-in-flight.md). Nothing made a large cluster send fewer packets to a machine that could not carry them, so its queues grew for seconds. A link whose probe is late now uses Nagle's algorithm.
+- [One row of locks, shared entries, and batches that agree](decisions/one-row-of-locks.md). A payment's locks take one row in place of four, and batches no longer take cold keys for banks. The targets of twice and four times are missed.
 - [One scale, and partners that lapse](decisions/one-scale.md). A node reads two sizes, its partners and its cluster, in one place. Partners lapse, so that cells do not decay into all-to-all.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.

@@ -61,7 +61,12 @@ The line for jams stays, since the simulated overload of four legs needs it. Tha
 
 Each is one seed, and the scenario is chaotic.
 
-RESULT
+## The result
+
+The table above is of the old counters. The new ones were timed only in single runs of a debugging build, on a crowded machine. With everything, against neither, four legs went from 2,500 to 3,500 a second in pipelines, and from 1,500 to 2,100 one by one. Two legs in pipelines went from 3,600 to 3,300.
+
+**A price that is not explained.** In the simulated overload over 160 ms links, 4,453 were served of a peak of 5,400, where 5,616 were before. I guessed that finishes which wait for the turn's end gave their room to new commands. They now keep it, and that changed nothing. Beside a starved node, the slowest 1% of refusals went from 0.9 s to 3.5.
+
 ## What stands in the way
 
 - **A customer's range needs two entries,** on three copies. Committing there would take one. But the reply and the kept id hold the bank's exact balance, which depends on every payment before it.
