@@ -6,10 +6,15 @@ mislead, unless ON_DISK is set.
 
 import json
 import os
+import random
 import resource
+import signal
 import tempfile
+import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from kit import BIN, Cluster
@@ -25,19 +30,21 @@ class Figures:
     errors: int
     p50_ms: float
     p99_ms: float
+    max_ms: float
 
     def __str__(self) -> str:
-        return f"{self.rate:7.0f}/s, p50 {self.p50_ms:.1f} ms, p99 {self.p99_ms:.1f} ms, {self.errors} failed"
+        times = f"p50 {self.p50_ms:.1f} ms, p99 {self.p99_ms:.1f} ms, slowest {self.max_ms:.0f} ms"
+        return f"{self.rate:7.0f}/s, {times}, {self.errors} failed"
 
 
 class Lab(Cluster):
     """Its ranges divide both the plain keys and the accounts of `countersign bench`."""
 
-    def __init__(self, parts: int = 48, **flags: object) -> None:
+    def __init__(self, parts: int = 48, dead_after: str = "10m", **flags: object) -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         if not os.environ.get("ON_DISK"):
             tempfile.tempdir = "/dev/shm"
-        super().__init__(BIN, dead_after="10m", **flags)
+        super().__init__(BIN, dead_after=dead_after, **flags)
         starts = [f"{(part << 32) // parts:08x}" for part in range(parts)]
         cuts = [f"key:{start}" for start in starts] + [f"{{id:{start}:}}" for start in starts]
         (self.scratch / "splits").write_text("\n".join(cuts))
@@ -52,6 +59,25 @@ class Lab(Cluster):
     def restart(self, names: list[str]) -> None:
         for name in names:
             self.start(name, preexec_fn=lambda: os.sched_setaffinity(0, SERVERS))
+
+    @contextmanager
+    def stuttering(self, name: str, stopped_ms: int, running_ms: int, spread: float = 0) -> Iterator[None]:
+        """The process stands still and runs by turns. Each turn differs from its mean by up to the part `spread`."""
+        is_over, draws = threading.Event(), random.Random(0)
+
+        def run() -> None:
+            while not is_over.is_set():
+                for number, mean_ms in ((signal.SIGSTOP, stopped_ms), (signal.SIGCONT, running_ms)):
+                    self.send([name], number)
+                    time.sleep(mean_ms * draws.uniform(1 - spread, 1 + spread) / 1000)
+
+        thread = threading.Thread(target=run)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            thread.join()
 
 
 class Load:
@@ -97,4 +123,4 @@ class Load:
             return 0
 
         errors = sum(part["errors"] for part in parts)
-        return Figures(counts.total() / (last - start), errors, percentile_ms(0.5), percentile_ms(0.99))
+        return Figures(counts.total() / (last - start), errors, *map(percentile_ms, (0.5, 0.99, 1)))

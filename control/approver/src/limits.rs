@@ -197,7 +197,7 @@ pub const REPORT_MS: Millis = 2_500;
 pub const MAX_REPORTS_PER_KEY: usize = 32;
 /// A node is slow if its syncs take this long, or if it is held up for this share of the time,
 pub const SLOW_SYNC_MS: Millis = 100;
-pub const SLOW_PAUSED_PERCENT: u64 = 20;
+pub const SLOW_PAUSED_PERCENT: u64 = 10;
 /// and that is this many times the median node's figure. When all are slow, none is the one to look at.
 pub const SLOW_FACTOR: u64 = 4;
 /// The nodes of a site that loses its power or its network are all found silent within this time of one another.

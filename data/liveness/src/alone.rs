@@ -136,6 +136,11 @@ impl Alone {
         self.pairs.get(&node).is_some_and(|pair| pair.word.has_left_you_out)
     }
 
+    /// Whether the peer last said that it is slow.
+    pub fn sits_out(&self, node: ProcessId) -> bool {
+        self.pairs.get(&node).is_some_and(|pair| pair.word.fitness == Fitness::Slow)
+    }
+
     /// What to tell the peer.
     pub fn word_for(&self, node: ProcessId, fitness: Fitness) -> Word {
         let is_leaving_you = self.pairs.get(&node).is_some_and(|pair| pair.listed_since.is_some());
@@ -237,6 +242,12 @@ impl Alone {
     /// For how long the node has said that it is slow, if it does.
     pub fn slow_for(&self, node: ProcessId, now: Millis) -> Option<Millis> {
         Some(now - self.pairs.get(&node)?.slow_since?)
+    }
+
+    /// The peer says so unasked, since a ping would wait in the very queue that makes it slow. That is no sign of life.
+    pub fn note_sitting_out(&mut self, node: ProcessId, now: Millis) {
+        let pair = self.pairs.entry(node).or_default();
+        (pair.word.fitness, pair.slow_since) = (Fitness::Slow, pair.slow_since.or(Some(now)));
     }
 
     /// Forgets the nodes that have been retired. Each copy takes those for out.

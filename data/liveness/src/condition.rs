@@ -25,9 +25,14 @@ impl Condition {
         self.cost.on_probation = true;
     }
 
-    pub fn tick(&mut self, peers: &Peers, now: Millis) {
+    pub fn tick(&mut self, peers: &mut Peers, now: Millis) {
         let unreached_ms = if self.complaints.is_empty() { 0 } else { UNREACHED_COST_MS };
-        self.cost.note_tick(now, peers.network_ms(), unreached_ms);
+        self.cost.note_tick(
+            now,
+            [peers.network_ms(), peers.queue_ms(now), unreached_ms],
+            peers.usual_cost_ms,
+        );
+        peers.own_sync_ms = self.cost.steady_sync_ms();
     }
 
     pub fn judge(&mut self, peers: &Peers, now: Millis) {

@@ -4,11 +4,15 @@
 //! it. So stalls count by their squares. Ticks are such moments, and so nothing is measured for each request.
 //!
 //! The average is also the back-off. Trouble that is worse, longer or repeated leaves more of it to fade.
+//!
+//! It is blind to short stalls, and late for a queue that grows. So a node whose [tail](Tail) or network has been far worse
+//! than its peers' for a moment has its average raised to the limit.
 
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
 
 use crate::limits::*;
+use crate::tail::Tail;
 
 /// A mean of waits, and whether it is far above what is usual among peers.
 #[derive(Default)]
@@ -16,12 +20,39 @@ struct Wait {
     mean_ms: f64,
     /// What that was when it was last judged.
     judged_ms: f64,
+    tail: Tail,
+    /// Since when its tail or its network has been at the limit.
+    acute_since: Option<Millis>,
+}
+
+fn limit_ms(usual_ms: Millis) -> Millis {
+    SLOW_COST_MS.max(SLOW_COST_FACTOR * usual_ms)
 }
 
 impl Wait {
+    /// Returns whether that has raised the mean. Only trouble that goes on does.
+    fn note_acute(
+        &mut self,
+        now: Millis,
+        stall_ms: Option<Millis>,
+        queue_ms: Millis,
+        usual_ms: Millis,
+    ) -> bool {
+        self.tail.note_tick(now, stall_ms);
+        let (cost_ms, limit_ms) = (queue_ms.max(self.tail.wait_ms() * 2 / 3), limit_ms(usual_ms));
+        self.acute_since = (cost_ms >= limit_ms).then(|| self.acute_since.unwrap_or(now));
+        let has_lasted =
+            |since| now - since >= *ACUTE_FOR_MS.start().max(&(ACUTE_FOR_MS.end() * limit_ms / cost_ms));
+        let is_acute = self.acute_since.is_some_and(has_lasted) && (stall_ms.is_some() || queue_ms > 0);
+        if is_acute {
+            self.mean_ms = self.mean_ms.max(limit_ms as f64);
+        }
+        is_acute
+    }
+
     /// A wait that is fading does not become too long, since those of peers may only have faded sooner.
     fn is_too_long(&mut self, was_too_long: bool, usual_ms: Millis) -> bool {
-        let limit_ms = SLOW_COST_MS.max(SLOW_COST_FACTOR * usual_ms) as f64;
+        let limit_ms = limit_ms(usual_ms) as f64;
         let before_ms = std::mem::replace(&mut self.judged_ms, self.mean_ms);
         self.mean_ms >= if was_too_long { limit_ms / 2.0 } else { limit_ms.max(before_ms) }
     }
@@ -50,6 +81,7 @@ pub struct Cost {
     sync_ms: f64,
     syncs: f64,
     synced_at: Millis,
+    last_syncs_ms: [Millis; 2],
     lookups: Lookups,
     /// A mean of what a lookup takes, which stays while there are none.
     lookup_ms: f64,
@@ -78,8 +110,14 @@ fn stall_cost(length_ms: Millis) -> f64 {
 }
 
 impl Cost {
-    /// Any message now loses `network_ms` on its way to the node, and a request `unreached_ms` besides.
-    pub fn note_tick(&mut self, now: Millis, network_ms: Millis, unreached_ms: Millis) {
+    /// Any message now loses `network_ms` on its way to the node, or `queue_ms` by the latest signs, and a request
+    /// `unreached_ms` besides.
+    pub fn note_tick(
+        &mut self,
+        now: Millis,
+        [network_ms, queue_ms, unreached_ms]: [Millis; 3],
+        usual_ms: Millis,
+    ) {
         let gap_ms = self.ticked_at.replace(now).map_or(0, |at| now - at);
         let late_ms = gap_ms.saturating_sub(TICK_MS);
         let stall_ms = late_ms.min(SILENT_AFTER_MS) as f64;
@@ -88,13 +126,20 @@ impl Cost {
         let each_tick = |wait_ms: f64| wait_ms * TICK_MS as f64 / COST_WINDOW_MS as f64;
         let added_ms = stall_cost(late_ms) + each_tick(stall_ms + network_ms as f64);
         self.whole.mean_ms = (self.whole.mean_ms + added_ms + each_tick(unreached_ms as f64)) * fade(gap_ms);
-        let counted_ms = if now < self.excused_until { 0.0 } else { added_ms };
+        let is_excused = now < self.excused_until;
+        let counted_ms = if is_excused { 0.0 } else { added_ms };
         self.for_promises.mean_ms = (self.for_promises.mean_ms + counted_ms) * fade(gap_ms);
         if late_ms > TICK_MS || self.late_ms + network_ms as f64 >= SLOW_COST_MS as f64 / 2.0 {
             self.well_at = now + OWN_FAILURE_MS;
         }
-        // A loop that is merely busy may miss one tick.
-        self.paused_ms = (self.paused_ms + late_ms.saturating_sub(TICK_MS) as f64) * fade(gap_ms);
+        // A loop that is merely busy may miss one tick. A stall begins half way between two, on average.
+        let stall_ms = (late_ms > TICK_MS).then_some(SILENT_AFTER_MS.min(late_ms + TICK_MS / 2));
+        self.paused_ms = (self.paused_ms + stall_ms.unwrap_or(0) as f64) * fade(gap_ms);
+        self.on_probation |= self.whole.note_acute(now, stall_ms, queue_ms, usual_ms);
+        let (stall_ms, queue_ms) = if is_excused { (None, 0) } else { (stall_ms, queue_ms) };
+        if self.for_promises.note_acute(now, stall_ms, queue_ms, usual_ms) {
+            (self.is_slow, self.sits_out) = (true, true);
+        }
     }
 
     pub fn note_demanding_peer(&mut self, now: Millis) {
@@ -103,6 +148,7 @@ impl Cost {
 
     pub fn note_sync(&mut self, now: Millis, took_ms: Millis) {
         self.whole.mean_ms += stall_cost(took_ms);
+        self.last_syncs_ms = [self.last_syncs_ms[1], took_ms];
         self.syncs = self.syncs * fade(now - std::mem::replace(&mut self.synced_at, now)) + 1.0;
         self.sync_ms += (took_ms as f64 - self.sync_ms) / self.syncs;
     }
@@ -139,7 +185,13 @@ impl Cost {
     /// For peers to compare theirs with. Where all disks or links are slow, a node that has been busy must not stand
     /// out from one that is idle or has just started.
     pub fn told_ms(&self, network_ms: Millis) -> Millis {
-        network_ms.max(self.whole.mean_ms.max(self.sync_ms.max(self.lookup_ms) / 2.0) as Millis)
+        let mean_ms = self.whole.mean_ms.max(self.sync_ms.max(self.lookup_ms) / 2.0) as Millis;
+        network_ms.max(mean_ms).max(self.whole.tail.wait_ms().max(self.steady_sync_ms()) / 2)
+    }
+
+    /// What both of its last two syncs took.
+    pub fn steady_sync_ms(&self) -> Millis {
+        self.last_syncs_ms[0].min(self.last_syncs_ms[1])
     }
 
     pub fn recent_sync_ms(&self, now: Millis) -> Millis {
@@ -162,7 +214,7 @@ mod tests {
             (0..120_000).step_by(20).filter(|now| *now >= 60_000 || now % period_ms < period_ms - stall_ms);
         let changes = ticks.filter(|&now| {
             let was = cost.on_probation;
-            cost.note_tick(now, 0, 0);
+            cost.note_tick(now, [0; 3], usual_ms);
             cost.judge(usual_ms);
             was != cost.on_probation
         });
@@ -180,7 +232,7 @@ mod tests {
             let mut cost = Cost::default();
             for now in (0..10_000).step_by(100) {
                 is_flooded.then(|| cost.note_demanding_peer(now));
-                cost.note_tick(now, 0, 0);
+                cost.note_tick(now, [0; 3], 0);
                 cost.judge(0);
                 cost.judge_promises(0);
             }
@@ -189,8 +241,13 @@ mod tests {
     }
 
     #[test]
+    fn short_stalls_are_a_cause_if_they_set_the_tail_and_it_does_not_flap() {
+        assert_eq!([changes(60, 260, 1).len(), changes(100, 2_000, 0).len()], [2, 2]);
+    }
+
+    #[test]
     fn a_rare_hitch_is_no_cause_and_nor_are_stalls_that_peers_share() {
-        assert_eq!([changes(100, 2_000, 0), changes(5_000, 60_000, 0), changes(200, 220, 40)], [[0; 0]; 3]);
+        assert_eq!([changes(100, 4_000, 0), changes(5_000, 60_000, 0), changes(200, 220, 40)], [[0; 0]; 3]);
     }
 
     #[test]
@@ -199,7 +256,7 @@ mod tests {
             let mut cost = Cost::default();
             for now in (0..25_000).step_by(20) {
                 let is_shared = now < 20_000;
-                cost.note_tick(now, if is_shared { 30 } else { outside_ms }, 0);
+                cost.note_tick(now, [if is_shared { 30 } else { outside_ms }, 0, 0], 30);
                 cost.judge(if now < 21_000 { 30 } else { 1 });
             }
             assert_eq!(cost.on_probation, is_slow);
@@ -212,7 +269,7 @@ mod tests {
         for now in 0..10_000 {
             let ended = now * waiting.min(LOOKUPS_AT_ONCE) / each_ms;
             cost.note_lookups(now, [ended + waiting, ended]);
-            (now % TICK_MS == 0).then(|| cost.note_tick(now, 0, 0));
+            (now % TICK_MS == 0).then(|| cost.note_tick(now, [0; 3], 0));
         }
         cost.judge(0);
         cost.on_probation
@@ -230,7 +287,7 @@ mod tests {
     fn an_idle_node_still_tells_peers_how_slow_its_disk_is_but_not_operators() {
         let mut cost = Cost::default();
         cost.note_sync(0, 30);
-        (0..60_000).step_by(20).for_each(|now| cost.note_tick(now, 0, 0));
+        (0..60_000).step_by(20).for_each(|now| cost.note_tick(now, [0; 3], 0));
         assert_eq!((cost.told_ms(0), cost.recent_sync_ms(0), cost.recent_sync_ms(60_000)), (15, 30, 0));
     }
 }

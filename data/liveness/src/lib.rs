@@ -20,6 +20,7 @@ mod peers;
 mod relapses;
 mod scale;
 mod suspects;
+mod tail;
 pub mod touch;
 pub mod uncollected;
 

@@ -115,3 +115,19 @@ pub const MOST_SHARING_MOVES: u64 = 28;
 pub const STARTING_MS: Millis = 4000;
 /// The event loop's lateness and a lookup's time are means over about this many ticks.
 pub const LATE_TICKS: f64 = 8.0;
+/// A node is also judged by the wait of this share of its requests. Two thirds of that count as its cost, and it tells
+/// its peers half. So the limit is at three times the usual tail.
+pub const TAIL_PERCENT: Millis = 2;
+/// Such a cost must stay at the limit for the longest of these, and for less the further it is above. Trouble that peers
+/// share has raised the limit by then.
+pub const ACUTE_FOR_MS: std::ops::RangeInclusive<Millis> = 400..=3_000;
+/// A disk whose syncs take the first of these is waited for in proportion, up to the second. A slower one serves no request.
+pub const SLOW_SYNCS_MS: std::ops::RangeInclusive<Millis> = 100..=1_000;
+/// For this long after a partner has fallen silent, a node that is out gets entries only from the ranges that need it.
+pub const FAILOVER_MS: Millis = 3_000;
+/// So many slow answers in a row show that the queue is this node's own. One liar and one slow peer do not give them all.
+pub const QUEUE_SAMPLES: usize = 4;
+/// A peer's shortest round trip rises by at most this part of the time that passes, so that a distant voter soon gets its
+/// entries again. While another partner is lost, it matters more that a standing queue does not pass for distance.
+pub const CREEP_PART: Millis = 4;
+pub const NEEDED_CREEP_PART: Millis = 32;

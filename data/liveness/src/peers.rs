@@ -42,6 +42,10 @@ struct State {
     returned_at: Option<Millis>,
     has_hung_up: bool,
     slow_answer: Option<SlowAnswer>,
+    /// When it last answered, and its shortest round trip of late. A long way is no queue, so that figure creeps up.
+    least_answer: (Millis, Millis),
+    /// By its own account.
+    cost_ms: Millis,
     /// How often it has started since it was last well, and how long its silences have been in all.
     relapses: (u32, Millis),
     start: Option<StartId>,
@@ -105,6 +109,11 @@ pub struct Peers {
     pub usual_cost_ms: Millis,
     /// Of the last few. If this node's own network is slow, so is every round trip.
     pub least_round_trip_ms: Millis,
+    /// When the last of its partners fell silent that still are. Those that sit out do not count.
+    failed_at: Option<Millis>,
+    /// The last few round trips, each with when it ended.
+    latest: [(Millis, Millis); QUEUE_SAMPLES],
+    pub(crate) own_sync_ms: Millis,
 }
 
 /// Moves a running median one step toward a sample.
@@ -213,7 +222,11 @@ impl Peers {
         if let Some(since) = self.entry(node).unanswered_since {
             self.sample(node, age_ms.max(now - since), cost_ms, now);
         }
-        self.entry(node).slow_answer = SlowAnswer::new(age_ms, now);
+        let creep_part = if self.failed_at.is_some() { NEEDED_CREEP_PART } else { CREEP_PART };
+        let state = self.entry(node);
+        let (at, least_ms) = state.least_answer;
+        state.least_answer = (now, age_ms.min(least_ms + (now - at) / creep_part));
+        (state.slow_answer, state.cost_ms) = (SlowAnswer::new(age_ms, now), cost_ms);
         age_ms < self.patience(STALE_ANSWER_MS)
     }
 
@@ -224,6 +237,8 @@ impl Peers {
         if sampled_at.is_none_or(|at| now - at >= spacing_ms) {
             *sampled_at = Some(now);
             self.least_round_trip_ms = took_ms.min(2 * self.least_round_trip_ms + 1).min(MAX_ROUND_TRIP_MS);
+            self.latest.rotate_right(1);
+            self.latest[0] = (now, took_ms);
             follow(&mut self.round_trip_ms, took_ms);
             follow(&mut self.usual_cost_ms, cost_ms);
         }
@@ -234,6 +249,13 @@ impl Peers {
     pub fn network_ms(&self) -> Millis {
         let is_full = self.partners.len() >= MEDIAN_PARTNERS && self.round_trip_ms >= FULL_NETWORK_MS;
         if is_full { self.round_trip_ms } else { self.least_round_trip_ms }
+    }
+
+    /// How long messages wait to reach this node, if that has become very long. The figure above is slow to rise.
+    pub(crate) fn queue_ms(&self, now: Millis) -> Millis {
+        let round_trips =
+            self.latest.iter().map(|&(at, took_ms)| if now - at < STALE_ANSWER_MS { took_ms } else { 0 });
+        round_trips.min().filter(|&ms| ms >= FULL_NETWORK_MS).unwrap_or(0)
     }
 
     fn routine_ms(&self) -> Millis {
@@ -489,6 +511,8 @@ impl Peers {
             self.get(*node).is_some_and(|it| it.shared_at.is_some() && !(it.is_dead || it.is_retired))
         };
         let silent = Vec::from_iter(self.silent().filter(is_expected));
+        let failed = self.silent().filter(|&node| self.is_partner(node) && !self.alone.sits_out(node));
+        self.failed_at = failed.filter_map(|node| self.get(node)?.silent_since).max();
         self.silent_count = (silent.len() - self.lost_with_a_site(&silent)) as u64;
         // A failover waits for a first probe. The rest take turns.
         due.sort_unstable_by_key(|&it @ (.., node)| (!self.is_partner(node), it));

@@ -163,7 +163,7 @@ impl Env {
 
     /// Whether nothing is wrong with the node itself. Approvers judge its links for themselves.
     pub fn is_sound(&self) -> bool {
-        let stall_ms = self.peers.patience(DISK_STALL_MS);
+        let stall_ms = self.peers.patience(DISK_STALL_MS) + self.lag_ms(self.me);
         let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < stall_ms);
         let local = &self.local;
         let waits = [local.sync_waiting_since, local.reads_waiting_since, local.store_waiting_since];
@@ -374,6 +374,15 @@ impl Environment for Env {
         self.peers.slowness_ms(node, self.now())
     }
 
+    fn lag_ms(&self, node: ProcessId) -> Millis {
+        self.peers.disk_lag_ms(node)
+    }
+
+    #[inline]
+    fn is_overrun(&self, node: ProcessId) -> bool {
+        self.peers.alone.is_any_out() && self.peers.is_overrun(node, self.now())
+    }
+
     fn timeout(&self, timer: Timer) -> Millis {
         let usual_ms = timer.usual_ms();
         match timer {
@@ -384,9 +393,11 @@ impl Environment for Env {
             Timer::Election => {
                 // Votes wait for a sync, and a slow disk must not make every attempt expire.
                 let sync_ms = self.local.sync_waiting_since.map_or(0, |since| self.now() - since);
-                self.peers.patience(usual_ms + sync_ms.min(DISK_STALL_MS) / 2)
+                self.peers.patience(usual_ms + sync_ms.min(DISK_STALL_MS).max(self.lag_ms(self.me)) / 2)
             }
-            Timer::Stagger | Timer::CheckLeader | Timer::Transfer | Timer::CatchUp => usual_ms,
+            // Its last entries must commit first, and a leader mostly hands over because that has become slow.
+            Timer::Transfer => usual_ms + self.lag_ms(self.me).max(2 * self.peers.least_round_trip_ms),
+            Timer::Stagger | Timer::CheckLeader | Timer::CatchUp => usual_ms,
         }
     }
 }

@@ -96,7 +96,7 @@ impl Leadership {
             }
         }
         let holds_up = |seat: &Seat| !holds(seat.node) && !env.is_out(seat.node);
-        if now - since < env.peers.patience(HELD_UP_MS)
+        if now - since < env.peers.patience(HELD_UP_MS) + 2 * copy.disk_lag_ms(env)
             || !shape.is_quorum(holds)
             || !shape.voters.iter().any(holds_up)
         {

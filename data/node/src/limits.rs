@@ -218,6 +218,8 @@ pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * 
 // Membership
 
 pub const ASK_CONSENT_MS: Millis = 100;
+/// The moves that need a voter which sits out begin at random within this time.
+pub const SPREAD_STARTS_MS: Millis = 4_000;
 pub const ASK_REMOVAL_MS: Millis = 500;
 /// An order whose first step finds no majority for this long is given back.
 pub const REFUSED_AFTER_MS: Millis = 5000;

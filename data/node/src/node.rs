@@ -251,14 +251,15 @@ impl Machine for Node {
         upkeep::start_walks(executor);
         depositing::flush(executor, &self.age);
         executor.flush_entries();
-        executor.services.wal.submit(now.steady_ms);
+        let has_slow_disk = executor.env.lag_ms(executor.env.me) > 0;
+        executor.services.wal.submit_in_turn(now.steady_ms, has_slow_disk);
         executor.trim_logs();
         upkeep::checkpoint(executor, &self.age)?;
 
         restart::flush_starts(executor);
         keeping::flush_page(executor)?;
         let Executor { env, services, fault, .. } = executor;
-        services.wal.submit(now.steady_ms);
+        services.wal.submit_in_turn(now.steady_ms, has_slow_disk);
         env.local.sync_waiting_since = services.wal.waiting_since;
         services.store.start_reads();
         self.heartbeats.own.cost.note_lookups(now.steady_ms, services.background.lookups);

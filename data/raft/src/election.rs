@@ -49,8 +49,11 @@ pub(crate) fn is_eligible<C: Change>(state: &State<C>) -> bool {
 /// How long the copy waits for those before it in the order of succession. One on a slow node also lets the others go first.
 pub(crate) fn delay_ms<C: Change>(state: &State<C>, env: &dyn Environment) -> Millis {
     let ahead = state.members.latest().succession().take_while(|&node| node != state.me.node);
-    ahead.filter(|&node| env.hears(node)).count() as Millis * env.timeout(Timer::Stagger)
-        + 2 * env.slowness_ms(state.me.node)
+    let places = match env.lag_ms(state.me.node) > 0 {
+        true => state.members.latest().voters.len(),
+        false => ahead.filter(|&node| env.hears(node)).count(),
+    };
+    places as Millis * env.timeout(Timer::Stagger) + 2 * env.slowness_ms(state.me.node)
 }
 
 /// Whether a rival, whose log ends at `last`, has the better claim: by its log, and then by the order of succession.

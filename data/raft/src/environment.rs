@@ -100,6 +100,16 @@ pub trait Environment {
         0
     }
 
+    /// How long a record may wait for the disk of a node whose syncs are slow, or else 0. It may be this copy's own.
+    fn lag_ms(&self, _node: ProcessId) -> Millis {
+        0
+    }
+
+    /// Whether `node` is out, and cannot keep up with what it is sent.
+    fn is_overrun(&self, _node: ProcessId) -> bool {
+        false
+    }
+
     fn deadline(&self, timer: Timer) -> Millis {
         self.now() + self.timeout(timer)
     }

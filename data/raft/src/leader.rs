@@ -159,6 +159,13 @@ impl Leader {
         self.follower(node).is_some_and(|progress| progress.ready)
     }
 
+    /// The follower that gets nothing for now.
+    #[inline]
+    fn spared<C: Change>(&self, state: &State<C>, env: &dyn Environment) -> Option<Seat> {
+        let mut seats = env.is_apart().then_some(&self.followers).into_iter().flatten().map(|it| it.seat);
+        seats.find(|seat| state.spares(seat.node, |node| self.is_ready(node), env))
+    }
+
     pub fn holds(&self, node: ProcessId, index: Index) -> bool {
         self.is_ready(node) && self.matched(node) >= index
     }
@@ -186,6 +193,7 @@ impl Leader {
                 && (self.shown..self.flushed).contains(&after)
                 && state.log.term_at(progress.matched) == Some(state.term)
                 && env.hears(progress.seat.node)
+                && !env.is_out(progress.seat.node)
             {
                 let (run, last) = state.log.run(after, self.flushed, SLICE_BYTES);
                 let slice = run.with(run.entries[..].into());
@@ -205,7 +213,10 @@ impl Leader {
         out: &mut impl Outputs,
     ) {
         self.shown = self.shown.max(index);
-        self.followers.iter_mut().for_each(|progress| progress.stream(state, self.shown, env, out));
+        let spared = self.spared(state, env);
+        for progress in self.followers.iter_mut().filter(|it| Some(it.seat) != spared) {
+            progress.stream(state, self.shown, env, out);
+        }
     }
 
     pub fn handle_appended<C: Change>(
@@ -298,7 +309,10 @@ impl Leader {
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
-        let is_due = |it: &&mut Progress| it.commit < state.commit.index && env.hears(it.seat.node);
+        let spared = self.spared(state, env);
+        let is_due = |it: &&mut Progress| {
+            it.commit < state.commit.index && env.hears(it.seat.node) && Some(it.seat) != spared
+        };
         for progress in self.followers.iter_mut().filter(is_due) {
             progress.send(state, self.shown, 0, env.now(), out);
         }
@@ -360,7 +374,10 @@ impl Leader {
     pub fn tick<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut Vec<Output>) {
         let now = env.now();
         self.transfer.take_if(|transfer| now >= transfer.until);
-        for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
+        let spared = self.spared(state, env);
+        for progress in
+            self.followers.iter_mut().filter(|it| env.hears(it.seat.node) && Some(it.seat) != spared)
+        {
             let is_behind = progress.is_behind(self.shown);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
             let period = |at: Millis| at / env.timeout(Timer::Notice);

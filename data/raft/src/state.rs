@@ -1,10 +1,10 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
-use countersign_types::Millis;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{
     Entry, Index, Link, Memory, Position, RaftMessage, SliceView, Status, Term, chain, opens_after,
 };
+use countersign_types::{Millis, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::Accounts;
@@ -151,7 +151,25 @@ impl<C: Change> State<C> {
     }
 
     pub fn slowest_voter_ms(&self, env: &dyn Environment) -> Millis {
-        self.other_voters().map(|seat| env.slowness_ms(seat.node)).max().unwrap_or(0)
+        self.other_voters().map(|seat| env.slowness_ms(seat.node) + env.lag_ms(seat.node)).max().unwrap_or(0)
+    }
+
+    /// Whether to send a voter nothing for now, so that its node can keep up with the ranges that need it.
+    #[inline]
+    pub fn spares(
+        &self,
+        node: ProcessId,
+        is_ready: impl Fn(ProcessId) -> bool,
+        env: &dyn Environment,
+    ) -> bool {
+        let is_prompt =
+            |other| other == self.me.node || (is_ready(other) && env.hears(other) && !env.is_out(other));
+        let shape = self.members.latest();
+        env.is_overrun(node)
+            && shape.has_voter(node)
+            && shape.learner.is_none()
+            && !self.members.is_changing()
+            && shape.is_quorum(is_prompt)
     }
 
     pub fn expects_majority(&self, env: &dyn Environment) -> bool {

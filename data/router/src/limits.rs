@@ -95,7 +95,8 @@ pub const SPARE_REPLY_BYTES: usize = 4 << 20;
 /// Silence is counted in ticks rather than by the clock, so that a paused router blames no one.
 pub const PING_TICKS: u32 = ticks(60);
 pub const DOWN_TICKS: u32 = ticks(280);
-/// When nodes in general are slow to show life, that grows by four times their usual silence, up to this much.
+/// When nodes in general are slow to show life, that grows by four times their usual silence, up to this much. A node on
+/// probation gets it all: no failover waits for that, and without it the reads that need it would take the log.
 pub const MAX_DOWN_STRETCH_TICKS: u32 = ticks(720);
 /// A node whose answers trail others' by this much is down too. A write there would hardly meet its deadline.
 pub const FAR_BEHIND_MS: Millis = 1_200;

@@ -82,8 +82,9 @@ pub const WRITES_PER_TIMING: u32 = 64;
 
 // Congestion.
 
-/// With fewer peers, a process's messages already share packets when it is busy.
-pub const MANY_LINKS: usize = 128;
+/// In a smaller cluster, a process's messages already share packets when it is busy. In a larger one some machine is always
+/// short of packets, however few links its cell has.
+pub const MANY_MEMBERS: usize = 128;
 /// A round trip this long comes of queues, and not of the distance between sites.
 pub const CONGESTED_ROUND_TRIP_MS: Millis = 150;
 /// A link that has been held back is soon prompt again, though the cause may remain.

@@ -161,6 +161,11 @@ impl MemoryDisk {
         self.state().image.store.pending()
     }
 
+    /// Leaves the records that are submitted from now on to the sync after the next.
+    pub fn begin_sync(&self) {
+        self.state().image.wal.begin();
+    }
+
     /// Makes the submitted log records durable. Returns whether a real disk would now wake its process.
     pub fn complete_sync(&self) -> bool {
         self.complete(|image| image.wal.pending(), |image| image.wal.complete())

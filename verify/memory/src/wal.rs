@@ -24,6 +24,8 @@ pub(super) struct State {
     end: Lsn,
     submitted: Lsn,
     synced: Lsn,
+    /// Where the running sync ends, if later records must wait for the next.
+    syncing: Option<Lsn>,
     /// Where a replay ended at damage. It is reported until a later record is durable.
     cut_at: Option<Lsn>,
 }
@@ -33,8 +35,12 @@ impl State {
         self.synced < self.submitted
     }
 
+    pub fn begin(&mut self) {
+        self.syncing = Some(self.submitted);
+    }
+
     pub fn complete(&mut self) {
-        self.synced = self.submitted;
+        self.synced = self.syncing.take().unwrap_or(self.submitted);
     }
 
     fn count_through(&self, position: Lsn) -> usize {
@@ -43,7 +49,7 @@ impl State {
 
     fn end_at(&mut self, end: Lsn) {
         self.records.truncate(self.count_through(end));
-        (self.end, self.submitted, self.synced) = (end, end, end);
+        (self.end, self.submitted, self.synced, self.syncing) = (end, end, end, None);
     }
 
     pub fn crash(&mut self, random: &mut impl Rng) {

@@ -7,9 +7,9 @@
 //! | To read about | Open |
 //! |---|---|
 //! | What a seed varies | `scenario` |
-//! | Time, processes and messages | `world`, `process`, `network`, `real_disks` |
+//! | Time, processes and messages | `world`, `process`, `network`, `starvation`, `real_disks` |
 //! | What goes wrong, and how much may at once | `faults`, `liars` |
-//! | What clients and operators do | `workload`, `payers`, `pipelines`, `purges`, `operator`, `rotations` |
+//! | What clients and operators do | `workload`, `payers`, `pipelines`, `purges`, `steady`, `operator`, `rotations` |
 //! | What must hold | `checks`, and `workload` for clients' answers |
 
 /// Ends the run with a violation unless the condition holds.
@@ -37,6 +37,8 @@ mod purges;
 mod real_disks;
 mod rotations;
 mod scenario;
+mod starvation;
+mod steady;
 mod tally;
 mod workload;
 mod world;
@@ -90,6 +92,8 @@ pub enum Mode {
     Sectors,
     /// As the first, but clients also send pipelines of RESP.
     Resp,
+    /// Under steady load, nodes are starved, stutter or sync slowly, and a rack may be lost besides. No request may fail.
+    Slow,
 }
 
 impl Mode {
@@ -152,6 +156,8 @@ fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
         }
         if mode == Mode::Outages {
             world.endure_outages()?
+        } else if mode == Mode::Slow {
+            world.endure_slowness(seed)?
         } else if mode == Mode::Sites {
             world.lose_sites()?
         } else if mode == Mode::Dial {
@@ -168,7 +174,11 @@ fn run_world(mut world: World<'_>, seed: u64) -> Result<Tally, Failure> {
             world.check_feed()?;
         }
         world.expect_a_lie_reported()?;
-        if waiting.is_empty() && world.random.random_ratio(1, 3) { world.isolate_a_node() } else { Ok(()) }
+        if waiting.is_empty() && mode != Mode::Slow && world.random.random_ratio(1, 3) {
+            world.isolate_a_node()
+        } else {
+            Ok(())
+        }
     }));
     let verdict = verdict.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

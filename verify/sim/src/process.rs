@@ -11,6 +11,7 @@ pub use countersign_roles::Program;
 use countersign_types::{Charter, Message, Now, Outbox, Peer, ProcessId, Role};
 
 use crate::real_disks::RealDisk;
+use crate::starvation::Starved;
 use crate::{MS, Micros, Verdict};
 
 /// The date at which every run begins.
@@ -22,6 +23,13 @@ pub enum Input {
     Tick,
     /// Nothing but a reason to flush.
     Wake,
+}
+
+impl Input {
+    /// Whether it comes in proportion to clients' requests.
+    pub fn is_load(&self) -> bool {
+        matches!(self, Self::Message(_, message) if matches!(**message, Message::Client(_) | Message::Replica(_)))
+    }
 }
 
 /// Which background work has an event on its way.
@@ -51,6 +59,10 @@ pub struct Process {
     pub life: u32,
     /// While it is paused, what has come for it.
     pub backlog: Option<Vec<Input>>,
+    pub starved: Option<Starved>,
+    /// What each sync takes while its disk is slow.
+    pub slow_sync: Option<Micros>,
+    pub messages_read: u64,
     /// Whether its machine refuses connections while it is down, rather than ignore them.
     pub refuses: bool,
     pub outbox: Outbox,
@@ -80,6 +92,9 @@ impl Process {
             reception: None,
             life: 0,
             backlog: None,
+            starved: None,
+            slow_sync: None,
+            messages_read: 0,
             refuses: false,
             outbox: Outbox::default(),
             awaited: Awaited::default(),

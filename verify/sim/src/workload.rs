@@ -25,7 +25,7 @@ use crate::process::{Input, Program};
 use crate::purges::{self, Purges};
 use crate::scenario::pick;
 use crate::world::{Event, World};
-use crate::{MS, Micros, Random, SECOND, Verdict};
+use crate::{MS, Micros, Random, SECOND, Verdict, steady};
 
 /// Six draw their tasks at random, and then come the two that check snapshots.
 const CLIENTS: usize = 8;
@@ -424,6 +424,10 @@ impl World<'_> {
             && let Some((tag, result)) = router.poll_encoded(now)
         {
             match u32::try_from(tag) {
+                Ok(tag @ steady::FIRST_TAG..) => {
+                    self.trace(format_args!("steady {tag} gets {:?}", result.as_ref().err()));
+                    self.steady.note_result(tag, result.err(), self.time)
+                }
                 Ok(index) => self.answer(index as usize, countersign_router::decode(result))?,
                 Err(_) => self.answer_pipeline(tag, result),
             }

@@ -24,6 +24,7 @@ use crate::operator::Operator;
 use crate::process::{Awaited, Input, Process, Program};
 use crate::rotations::Handshake;
 use crate::scenario::Scenario;
+use crate::steady::Steady;
 use crate::workload::Workload;
 use crate::{MS, Micros, Mode, Random, SECOND, Tally, Tracer, Verdict};
 
@@ -32,6 +33,8 @@ const MAX_EVENTS: u64 = 20_000_000;
 
 /// Reads that are quicker than this can put no node on probation.
 const SLOW_READ: Micros = 10 * MS;
+
+const SYNCS_PER_CHECKPOINT: u64 = 4;
 
 pub enum Event {
     Arrival {
@@ -49,6 +52,7 @@ pub enum Event {
     Client(usize),
     Pipeline(usize),
     Operator,
+    Steady,
 }
 
 pub enum Work {
@@ -60,6 +64,8 @@ pub enum Work {
     /// A real disk has ended some work.
     Woken,
     LinkDown(Peer),
+    /// A starved machine runs again.
+    Slice,
 }
 
 /// Events by time, and in the order of their scheduling within one time.
@@ -102,6 +108,7 @@ pub struct World<'a> {
     pub lies: Lies,
     pub mode: Mode,
     pub workload: Workload,
+    pub steady: Steady,
     pub operator: Operator,
     pub log: Log,
     pub ranges: Ranges,
@@ -127,6 +134,7 @@ impl<'a> World<'a> {
         let draw = match mode {
             Mode::Sites => Scenario::draw_for_sites,
             Mode::Dial => Scenario::draw_for_dial,
+            Mode::Slow => Scenario::draw_for_slowness,
             _ => Scenario::draw,
         };
         let mut scenario = draw(&mut random, feeders, crate::SEEDS_IN_CELLS.contains(&seed));
@@ -148,6 +156,7 @@ impl<'a> World<'a> {
             network: Network::default(),
             harm: Harm::default(),
             lies: Lies::default(),
+            steady: Steady::default(),
             operator: Operator::default(),
             ranges: Ranges::default(),
             soundness: Soundness::default(),
@@ -180,7 +189,7 @@ impl<'a> World<'a> {
             self.begin_pipelines();
         }
         self.schedule(0, Event::Operator);
-        if self.mode != Mode::Outages && self.random.random() {
+        if !matches!(self.mode, Mode::Outages | Mode::Slow) && self.random.random() {
             self.allow_merges();
         }
         let lead_in = self.random.random_range(0..2 * SECOND);
@@ -238,6 +247,7 @@ impl<'a> World<'a> {
                 Event::Client(client) => self.act_as_client(client)?,
                 Event::Pipeline(client) => self.act_as_pipeline(client)?,
                 Event::Operator => self.act_as_operator(),
+                Event::Steady => self.send_steadily()?,
             }
             self.switch_key()?;
             if done(self) {
@@ -296,6 +306,7 @@ impl<'a> World<'a> {
                 Input::Wake
             }
             Work::Woken => Input::Wake,
+            Work::Slice => return self.begin_slice(id),
             Work::LinkDown(peer) => Input::LinkDown(peer),
         };
         self.feed(id, input)
@@ -330,6 +341,11 @@ impl<'a> World<'a> {
             }
             return Ok(());
         }
+        let (time, process) = (self.time, self.process_mut(id));
+        let admitted =
+            if let Some(starved) = &mut process.starved { starved.admit(input, time) } else { Some(input) };
+        let Some(input) = admitted else { return Ok(()) };
+        process.messages_read += u64::from(input.is_load());
         match &input {
             Input::Message(from, message) => self.trace(format_args!("{} > {} {message:?}", from.id.0, id.0)),
             Input::LinkDown(peer) => self.trace(format_args!("{} > {} link down", peer.id.0, id.0)),
@@ -430,6 +446,17 @@ impl<'a> World<'a> {
             && !std::mem::replace(&mut process.awaited.flush, true)
         {
             self.schedule_within(MS, id, Work::Flush);
+        }
+        let &Process { life, slow_sync, .. } = self.process(id);
+        if let Some(took) = slow_sync {
+            if sync {
+                self.process(id).disk.begin_sync();
+                self.schedule(took, Event::Local { id, life, work: Work::Sync });
+            }
+            if checkpoint {
+                self.schedule(SYNCS_PER_CHECKPOINT * took, Event::Local { id, life, work: Work::Checkpoint });
+            }
+            return;
         }
         if sync {
             self.schedule_within(self.scenario.sync_time, id, Work::Sync);

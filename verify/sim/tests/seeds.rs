@@ -48,6 +48,11 @@ fn they_hold_for_more_seeds_beside_those() {
 }
 
 #[test]
+fn no_starved_or_stuttering_node_fails_a_request_and_no_slow_disk_stops_a_repair() {
+    assert_eq!(run_all(Mode::Slow, 0..8).count("slow spells endured"), 8);
+}
+
+#[test]
 fn they_hold_in_cells() {
     let seeds = |count| SEEDS_IN_CELLS.start..SEEDS_IN_CELLS.start + count;
     let total = run_all(Mode::Promises, seeds(12));

@@ -122,7 +122,11 @@ impl Heartbeats {
                     word,
                 },
             ) => {
-                if is_own(nonce, env) && env.peers.time_answer(from.id, sent_ms, cost_ms, now) {
+                if sent_ms.is_none() && word.fitness == Fitness::Slow {
+                    if is_own(nonce, env) && env.starts.is_mutual(from.id) {
+                        env.peers.alone.note_sitting_out(from.id, now);
+                    }
+                } else if is_own(nonce, env) && env.peers.time_answer(from.id, sent_ms, cost_ms, now) {
                     env.peers.hear(from.id, healthy, disk_full, now);
                     note_word(from.id, word, healthy, env, out);
                     with_setting(env, |peers, it| self.touch.note_answer(from.id, peers, it));
@@ -294,6 +298,10 @@ impl Heartbeats {
         if self.fitness.0 != own {
             self.fitness = (own, now);
             concerned.extend(env.peers.partners());
+            let starts = env.peers.partners().filter_map(|node| Some((node, env.starts.between(node).to?)));
+            for (node, start) in starts.filter(|_| own == Fitness::Slow) {
+                self.pong(node.into(), (start, None), env, out);
+            }
         }
         concerned.into_iter().for_each(|node| out.send(node, HealthMessage::NewWord));
         has_changed
@@ -317,7 +325,10 @@ impl Heartbeats {
     }
 
     pub fn tick(&mut self, env: &mut Env, out: &mut Outbox) {
-        self.own.tick(&env.peers, env.now());
+        self.own.tick(&mut env.peers, env.clock.steady_ms);
+        if self.own.cost.on_probation != env.local.isolation.on_probation {
+            self.set_isolation(env.local.isolation.nodes.clone(), env);
+        }
         self.tick_alone(env, out);
         if let Some(uncollected) = &mut env.starts.uncollected {
             let approvers = env.chain.charter().with_role(Role::Approver);

@@ -5,6 +5,7 @@
 
 use countersign_kv::restore;
 use countersign_raft::Environment;
+use countersign_types::Millis;
 use countersign_types::command::Command;
 use countersign_types::wire::client::Outcome;
 
@@ -51,6 +52,17 @@ impl State {
             Service::Change => may_log_request() && !holds_changes(self, env),
             Service::Upkeep => may_log() && self.is_settled() && self.raft.hears_majority(env),
         }
+    }
+
+    /// A write may wait this long twice: for its entry on the slowest voter's disk, and for the leader's own or a deposit.
+    pub fn disk_lag_ms(&self, env: &Env) -> Millis {
+        self.latest().voters.iter().map(|seat| env.lag_ms(seat.node)).max().unwrap_or(0)
+    }
+
+    /// Whether each entry waits for a slow node.
+    pub fn is_crawling(&self, env: &Env) -> bool {
+        env.lag_ms(env.me) > 0
+            || !self.latest().is_quorum(|node| env.hears(node) && !env.is_out(node) && env.lag_ms(node) == 0)
     }
 
     pub fn may_log_upkeep(&self, env: &Env) -> bool {

@@ -39,7 +39,8 @@ impl Readers {
     /// Lets those go on whose entries have come. Returns whether none is left.
     pub fn review(&mut self, copy: &State, turn: &mut Turn) -> bool {
         let (reached, (since_ms, term)) = (owed::reached(copy), self.since);
-        if term != copy.raft.term() || turn.env.now() - since_ms >= OWED_WAIT_MS {
+        if term != copy.raft.term() || turn.env.now() - since_ms >= OWED_WAIT_MS + copy.disk_lag_ms(turn.env)
+        {
             self.give_up(turn);
         } else if reached >= self.least {
             turn.spawned.released.extend(self.calls.extract_if(.., |call| call.after <= reached));

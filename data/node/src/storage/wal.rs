@@ -171,6 +171,14 @@ impl SharedWal {
         }
     }
 
+    /// The same, but a slow disk gets its next sync only in the turn that learns of the last. What that one releases, such as a
+    /// deposit, then does not wait for two.
+    pub fn submit_in_turn(&mut self, now: Millis, is_slow: bool) {
+        if !(is_slow && self.waiting_since.is_some()) {
+            self.submit(now);
+        }
+    }
+
     pub fn release(&mut self, through: Lsn) {
         self.wal.release(through);
     }

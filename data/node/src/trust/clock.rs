@@ -210,6 +210,8 @@ impl Ticker {
         let is_due = |at| elapsed.by_ms >= period_ms && env.now() - at >= period_ms / 4;
         if !self.asked_at.is_none_or(is_due)
             || !copy.may_log_upkeep(env)
+            // Writes wait for a tick to be applied, which doubles their time.
+            || (elapsed.by_ms < LONGEST_TURN_MS && copy.is_crawling(env))
             || env.local.cuts.holds_clocks(env.now())
         {
             return;

@@ -97,8 +97,11 @@ impl<C: Change> Raft<C> {
         }
         if !pre_vote {
             if *self.voted_for.get_or_insert(from.node) == from.node {
-                self.campaign_at =
-                    Some(env.after_about(2 * env.timeout(Timer::Election)) + env.slowness_ms(from.node));
+                self.campaign_at = Some(
+                    env.after_about(2 * env.timeout(Timer::Election))
+                        + env.slowness_ms(from.node)
+                        + env.lag_ms(from.node),
+                );
                 self.state.promise(from, RaftMessage::Vote { pre_vote }, out);
             }
         } else if let Some(leader) = self.following(env) {

@@ -348,7 +348,8 @@ impl<C: Change> Raft<C> {
     pub(super) fn promise_followers(&self, link: Link, env: &dyn Environment, out: &mut Vec<Output>) {
         let State { accounts, .. } = &self.state;
         for account in accounts.voters().filter(|account| accounts.leader != Some(account.seat)) {
-            if env.hears(account.seat.node) || !env.is_out(account.seat.node) {
+            let node = account.seat.node;
+            if (env.hears(node) || !env.is_out(node)) && !self.state.spares(node, |_| true, env) {
                 self.state.send(account.seat, RaftMessage::Promise(Promise { link }), out);
             }
         }

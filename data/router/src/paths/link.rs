@@ -215,7 +215,8 @@ impl Links {
     }
 
     pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {
-        let down_ticks = DOWN_TICKS + MAX_DOWN_STRETCH_TICKS.min(4 * self.usual_silent_ticks);
+        let stretch = if self[node].on_probation { u32::MAX } else { 4 * self.usual_silent_ticks };
+        let down_ticks = DOWN_TICKS + MAX_DOWN_STRETCH_TICKS.min(stretch);
         self[node].tick(tick, down_ticks)
     }
 

@@ -83,6 +83,10 @@ impl Router {
                 pending.wanted = Wanted::Agreed;
                 self.counters.reads_through_log += 1 + pending.sharers.len() as u64;
             }
+            // Most attempts of a search find no leader, and a slow follower is needed to elect one.
+            if self.searches.covers(range) {
+                seconds.retain(|second| !self.links[*second].on_probation);
+            }
             pending.tally.begun_ms.get_or_insert(now.steady_ms);
             self.leaders
                 .members(map, range)

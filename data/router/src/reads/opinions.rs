@@ -143,7 +143,11 @@ impl Router {
             let mut wait_ms = timeout_ms(leader).max(lessor.map_or(0, timeout_ms));
             if voters == 3 && members.iter().any(|&node| self.links[node].down) {
                 let needed = pending.tally.silent().filter(|&node| !self.links[node].down);
-                let slow_ms = needed.map(|node| self.leases.round_trip_ms(node) * 3 / 2).max().unwrap_or(0);
+                let slow_ms = |node: ProcessId| match self.links[node].on_probation {
+                    true => MAX_STRETCH_MS,
+                    false => self.leases.round_trip_ms(node) * 3 / 2,
+                };
+                let slow_ms = needed.map(slow_ms).max().unwrap_or(0);
                 wait_ms = wait_ms.max(slow_ms.min(MAX_STRETCH_MS));
             }
             if pending.stage == Stage::Sent(leader) && now.steady_ms < pending.sent_ms + wait_ms {

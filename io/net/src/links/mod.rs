@@ -232,7 +232,7 @@ impl Links {
         match link.outgoing.push(protocol, message) {
             Ok(bytes) => {
                 link.spaced.note_queued(message);
-                if self.routes.len() > MANY_LINKS {
+                if self.charter.members.len() > MANY_MEMBERS {
                     link.congestion.note_queued(message);
                 }
                 let now = self.steady_ms;

@@ -12,6 +12,7 @@ mod isolation;
 mod mix_ups;
 mod outages;
 mod sites;
+mod slowness;
 mod trouble;
 mod wounds;
 
