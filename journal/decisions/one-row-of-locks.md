@@ -63,7 +63,23 @@ Each is one seed, and the scenario is chaotic.
 
 ## The result
 
-The table above is of the old counters. The new ones were timed only in single runs of a debugging build, on a crowded machine. With everything, against neither, four legs went from 2,500 to 3,500 a second in pipelines, and from 1,500 to 2,100 one by one. Two legs in pipelines went from 3,600 to 3,300.
+`99e6cc69` and this build ran in turns, on the same kind of guest, for 3 s a trial. The second also has the other changes since that release. No answer was wrong.
+
+| Thousands a second | `99e6cc69` | Now | p99 before, ms | Now |
+|---|---|---|---|---|
+| One bank, 1,024 connections | 18.6; 21.0; 20.6 | 21.5; 29.5; 25.7 | 108; 79; 85 | 81; 55; 72 |
+| The same, 8,000 a second offered | | | 22; 19; 20 | 23; 21; 25 |
+| The same, 12,000 | | | 61; 40; 50 | 44; 27; 28 |
+| A lone client | | | p50 of 3.0; 3.2; 3.2 | **4.3; 3.6; 3.5** |
+| 32 banks, skewed, 1,024 | 14.1; 17.5; 15.7 | 14.8; 17.5; 16.6 | 291; 206; 245 | 228; 208; 203 |
+| The same, 12,000 connections | 11.1; 19.2; 13.9 | 15.5; 21.3; 17.9 | 2,998; 2,523; 3,113 | 1,286; 1,155; 1,155 |
+| The same, pipelined | 14.8; 15.6; 15.8 | **13.0; 14.1; 12.8** | 565; 483; 424 | 619; 533; 569 |
+| One bank, skewed, pipelined | 15.9; 16.8; 16.1 | 16.6; 17.1; 15.6 | 309; 285; 299 | 315; 313; 293 |
+| Four legs, skewed, 1,024 | 6.4; 9.2; 7.5 | 7.4; 9.1; 7.7 | 807; 627; 713 | 479; 416; 436 |
+| The same, 12,000 connections | 3.6; 3.8; 3.8 | 5.8; 6.2; 6.1 | 3,441; 3,342; 3,146 | 2,933; 2,703; 2,671 |
+| The same, pipelined | 6.5; 8.3; 8.4 | 9.0; 9.1; 9.1 | 1,024; 733; 770 | 586; 619; 651 |
+
+Both builds refused some payments of 12,000 connections. Neither held a p99 of 10 ms at 8,000 a second beside the two other clusters. Two legs in pipelines are still 10 to 19% slower than at `99e6cc69`, and the first table points to the line for jams. The lone client's loss was not traced. The new counters were not timed by themselves.
 
 **A price that is not explained.** In the simulated overload over 160 ms links, 4,453 were served of a peak of 5,400, where 5,616 were before. I guessed that finishes which wait for the turn's end gave their room to new commands. They now keep it, and that changed nothing. Beside a starved node, the slowest 1% of refusals went from 0.9 s to 3.5.
 
