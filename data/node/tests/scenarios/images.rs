@@ -369,6 +369,10 @@ fn a_learner_that_differs_keeps_an_emptied_voter_from_taking_the_only_other_imag
     cluster.crash(laggard);
     (0..2).for_each(|_| cluster.outrun_the_logs("bulk"));
     cluster.run(1_000);
+    // It follows two voters, and so could get no further once one has lost its disk.
+    cluster.run_until("the learner had applied all", |it| {
+        it.copy(learner, FIRST).unwrap().applied == it.copy(altered, FIRST).unwrap().last
+    });
     cluster.crash(emptied);
     cluster.disk(emptied).wipe();
     alter(&cluster, altered);
