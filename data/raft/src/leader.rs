@@ -229,9 +229,11 @@ impl Leader {
     ) {
         let shown = self.shown;
         if let Some(progress) = self.follower_mut(from).filter(|_| index <= shown) {
-            if index > progress.matched {
-                (progress.matched, progress.active_at) = (index, env.now());
+            // A word about earlier entries must not put off the repeat of a probe that has been dropped.
+            if index > progress.matched && progress.probing.is_none_or(|after| index > after) {
+                progress.active_at = env.now();
             }
+            progress.matched = progress.matched.max(index);
             // A follower that was busy has dropped the probe, and would fall behind again before the next.
             let is_back = ready && !progress.ready && progress.probing.is_some() && index == progress.matched;
             if index >= progress.sent || is_back {
