@@ -99,6 +99,7 @@
 
 - [A node whose network is full](decisions/a-full-network.md). One machine with seconds of queue failed 1% of a 450-node cluster's requests. Timeouts no longer follow the slowest peers, and an old answer is no sign of life.
 - [A leaner write, and why it is not lean enough](decisions/a-leaner-write.md). A dozen changes took a write's peak from 30% below the last release to about 19% below. Every target is missed, and no single cost is left that is large.
+- [A node's long turns, and what its usual ones cost](decisions/a-nodes-long-turns.md). A checkpoint's copies are saved over several turns, and the heartbeat prefetches them. **Not met:** an operation costs a node about what it did. Nearly half of its loop goes on packets that carry little more than one note.
 - [Where a payment's time goes](decisions/a-payments-time.md). At 20,000 transfers a second, all six nodes' loops are about 95% busy, and a payment waits for ten of their turns. Neither other gaps nor touching memory sooner helped. The goal of 10 ms is still missed.
 - [A rack's repair waits for round trips](decisions/a-racks-repair.md). Deaths come within half a second of `dead_after`, and a cell's small repairs take 18 round trips where they took 42. A repair that queues at a starved node goes elsewhere.
 - [A slow voter beside a lost one](decisions/a-slow-voter-beside-a-lost-one.md). With one voter lost, a round trip of 600 ms to another stopped the range until its repair. The slow node now misses the lost one sooner, and the sound one waits for the slow one.
@@ -893,6 +894,7 @@
 - [A follower that another held up was reported too little, and too much](bugs/replication/held-up-follower-misreported.md)
 - [A node with a hung disk kept its claim](bugs/replication/hung-disk-keeps-its-claim.md)
 - [A voter with a hung disk was let back in again and again](bugs/replication/hung-voter-let-back.md)
+- [A late acknowledgment put off the repeat of a dropped probe](bugs/replication/late-ack-puts-off-a-probe.md)
 - [A witness's late answer fenced a copy again](bugs/replication/late-witness-fences-again.md)
 - [A leader could end ids early](bugs/replication/leader-ends-ids-early.md)
 - [A leader said that all held entries which its own disk lacked](bugs/replication/leader-tail-not-kept.md)
