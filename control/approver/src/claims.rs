@@ -105,6 +105,10 @@ impl Register {
         self.held.range((node, 0)..=(node, StartId::MAX)).map(|(_, held)| held)
     }
 
+    pub fn is_claiming(&self, node: ProcessId, peer: ProcessId) -> bool {
+        self.starts(node).any(|it| it.claims.peers.contains_key(&peer))
+    }
+
     /// Whether the node may be answering reads without the peer.
     pub fn has_granted(&self, node: ProcessId, peer: ProcessId, now_ms: Millis) -> bool {
         now_ms < self.grants_from_ms || self.starts(node).any(|it| it.granted.contains(&peer))

@@ -144,8 +144,11 @@ impl Depot {
     }
 
     /// A message's worth of what it holds for the node, newest first. Depositors take turns, so that a liar's parcels hold up no other's.
-    pub fn offer(&self, node: ProcessId) -> Option<HealthMessage> {
-        let shelves = self.pairs_for(node).map(|pair| &self.shelves[&pair].parcels);
+    pub fn offer(&self, node: ProcessId, is_wanted: impl Fn(ProcessId) -> bool) -> Option<HealthMessage> {
+        let shelves = self
+            .pairs_for(node)
+            .filter(|&(_, depositor)| is_wanted(depositor))
+            .map(|pair| &self.shelves[&pair].parcels);
         let each = shelves.flat_map(|shelf| shelf.iter().rev().take(MESSAGE_DEPOSITS).enumerate());
         let (mut all, mut count) = (Vec::from_iter(each), 0);
         all.sort_by_key(|(turn, _)| *turn);

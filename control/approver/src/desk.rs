@@ -3,7 +3,7 @@
 //! It has the approver's links and a loop to itself. It never waits for a disk or reads the map, so no vote, block or `status`
 //! holds it up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use countersign_types::disk::{DiskError, Wal};
@@ -33,6 +33,8 @@ pub struct Desk {
     marks: Marks,
     /// When each node's link last brought anything.
     heard_ms: BTreeMap<ProcessId, Millis>,
+    /// The nodes whose last heartbeats say that their loops are often held up.
+    starved: BTreeSet<ProcessId>,
     /// When and where to look on for parcels that no one needs. `None` while the other loop is at it.
     sweep_at_ms: Option<Millis>,
     sweep_from: Option<Pair>,
@@ -55,6 +57,7 @@ impl Desk {
             log,
             receipts: Receipts::default(),
             heard_ms: BTreeMap::new(),
+            starved: BTreeSet::new(),
             sweep_at_ms: Some(0),
             sweep_from: None,
             ticked_ms: now.steady_ms,
@@ -100,7 +103,12 @@ impl Desk {
             HealthMessage::Claims(mut claims) => {
                 claims.peers.retain(|&peer, _| charter.member(peer).is_some());
                 claims.lasts_ms = self.claims.allow(claims.lasts_ms, now_ms, &mut self.errands);
+                let is_new = |&peer: &ProcessId| {
+                    self.depot.holds(peer, from.id) && !self.claims.is_claiming(from.id, peer)
+                };
+                let must_collect = self.starved.contains(&from.id) && claims.peers.keys().any(is_new);
                 out.send_any(from, self.claims.note(from.id, claims, &self.depot, now_ms));
+                out.send_any(from, must_collect.then(|| self.offer(from.id)).flatten());
             }
             HealthMessage::AskRivals => out.send(from, self.claims.tell(from.id, &self.depot, now_ms)),
             HealthMessage::Deposit(parcels, mark) if self.receipts.has_room(self.log.end()) => {
@@ -121,10 +129,17 @@ impl Desk {
                 numbers.truncate(MESSAGE_DEPOSITS);
                 self.remove(from.id, numbers);
                 self.claims.untold.insert(from.id);
-                out.send_any(from, self.depot.offer(from.id));
+                out.send_any(from, self.offer(from.id));
             }
             _ => {}
         }
+    }
+
+    /// A starved node gets no parcels of the peers that still go on without it, unless it needs a grant against one. Later ones
+    /// will replace those, and checking each write's would take more of its time than the write itself.
+    fn offer(&self, node: ProcessId) -> Option<HealthMessage> {
+        let is_pressing = |peer| !self.claims.is_claiming(peer, node) || self.claims.is_claiming(node, peer);
+        self.depot.offer(node, |peer| !self.starved.contains(&node) || is_pressing(peer))
     }
 
     fn take(&mut self, now_ms: Millis, from: Peer, parcels: Vec<Signed<Parcel>>) {
@@ -193,10 +208,14 @@ impl Machine for Desk {
                 Ok(()) => self.serve(now.steady_ms, from, message, out),
                 Err(denial) => self.errands.push(Errand::Refused(from.id, denial)),
             },
-            Message::Health(ref heartbeat @ Heartbeat(_)) => {
+            Message::Health(ref heartbeat @ Heartbeat(ref beat)) => {
                 // Both come before the answer, whose record of the node's start lets its copies recover.
                 if self.quota.charge_at_desk(now.steady_ms, from.id, heartbeat).is_ok() {
-                    out.send_any(from, self.depot.offer(from.id));
+                    match u64::from(beat.stats.paused_percent) >= SLOW_PAUSED_PERCENT {
+                        true => self.starved.insert(from.id),
+                        false => self.starved.remove(&from.id),
+                    };
+                    out.send_any(from, self.offer(from.id));
                 }
                 self.errands.extend(self.marks.remove(&from.id).map(|it| Errand::Mark(from.id, it.into())));
                 self.errands.push(Errand::Message(from, message));

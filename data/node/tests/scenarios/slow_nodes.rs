@@ -2,7 +2,8 @@
 
 use countersign_types::command::Op;
 use countersign_types::machine::TICK_MS;
-use countersign_types::{Bytes, ProcessId, Role};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Bytes, Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, FIRST};
 use crate::congestion::Queues;
@@ -170,4 +171,29 @@ fn an_emptied_node_recovers_beside_a_voter_that_sits_out() {
     cluster.stall(&[NODE], 3_000, |_| {});
     run(&mut cluster, 15_000);
     assert_eq!(cluster.node(emptied).unwrap().copies().filter(|copy| copy.ready).count(), 6);
+}
+
+/// Checking their signatures would take all its time, and the grant that it needs would wait behind them.
+#[test]
+fn a_starved_node_collects_only_the_deposits_of_a_peer_that_it_must_go_on_without() {
+    let mut cluster = Cluster::new(3, 6);
+    let lost = ProcessId(2);
+    let submit = |cluster: &mut Cluster| cluster.submit(0, Op::Set { key: "k".into(), value: "v".into() });
+    let starve = |cluster: &mut Cluster, seconds| {
+        for _ in 0..5 * seconds {
+            submit(cluster);
+            cluster.stall(&[NODE], 180, |_| {});
+        }
+    };
+    starve(&mut cluster, 5);
+    cluster.lose(|sent| matches!(sent.message, Message::Health(HealthMessage::Parcels(_))));
+    for _ in 0..1_000 / TICK_MS {
+        submit(&mut cluster);
+        cluster.run(TICK_MS);
+    }
+    assert!(cluster.node(lost).unwrap().is_without(NODE));
+    assert_eq!(cluster.lost.len(), 0, "it is sent parcels");
+    cluster.crash(lost);
+    starve(&mut cluster, 3);
+    assert!(cluster.node(NODE).unwrap().is_without(lost));
 }
