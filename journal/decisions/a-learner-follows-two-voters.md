@@ -32,3 +32,12 @@ A node now lists a peer for as long as it keeps a deposit that no copy accounts 
 We tried letting no such pair release what a copy has itself deposited. The depositor then kept the entry, but noted the other's longer history, and the seed failed as before. It would have to claim the entry from every voter, as it does after a vouch.
 
 **Tests.** `a_voter_that_was_removed_while_it_was_out_stays_listed_for_routers_with_old_maps` shows the listing on real nodes. `a_liar_and_a_learner_replace_no_step_of_a_move_that_a_restarted_voter_has_passed` has these two seeds and three older ones, and `so_it_does_after_a_restart` the other loss. Two scenarios had begun by putting a learner ahead of the voters. They now assert that it is not, and go on as before.
+
+**It emptied the model's searches of a move.** That model leaves out what copies tell each other of their accounts, so its learner applied nothing, never consented, and was never seated. The searches passed all the same. Only the one that expects a counterexample failed. The model now gives a learner its witnesses, and a search of a move fails unless some state has finished it.
+
+| States | Plain | Joint |
+|---|---|---|
+| Under the old rule for learners | 240,884 | 496,799 |
+| Under the new one, with no witnesses | 98,413 | 98,413 |
+| **With witnesses, short of the step that seats it** | 240,884 | 496,799 |
+| With witnesses for that step too, which the old rule's search lacked as well. Both pass; not kept, for its cost | 313,953 | 736,169 |

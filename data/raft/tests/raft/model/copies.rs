@@ -220,6 +220,18 @@ impl Local {
         sent
     }
 
+    /// A learner applies only what two voters have passed, and this model carries no word of that. So they vouch for all
+    /// that it has heard to be committed, short of the step that seats it, which would add half as many states again.
+    fn hear_witnesses(&mut self) {
+        let raft = &self.member.raft;
+        let is_no_voter = |&index: &Index| !raft.members().as_of(index).voters.contains(&raft.me());
+        let heard = (raft.commit().index..=raft.heard_commit()).take_while(is_no_voter).skip(1).last();
+        let Some(link) = heard.and_then(|index| raft.log().link_at(index)) else { return };
+        for &voter in raft.members().committed().voters.clone().iter() {
+            self.call(CALM, |raft, out| raft.witness(voter, link, CALM, out));
+        }
+    }
+
     /// Returns what it sends, if it leads, to a follower that has nothing.
     fn rest(&mut self, has_lone_candidates: bool) -> Option<Envelope> {
         self.member.disk.forget_commit();
@@ -262,6 +274,8 @@ pub struct Facts {
     pub is_ready: bool,
     pub is_unknown: bool,
     pub is_learner: bool,
+    /// It has committed a membership in which the destination has taken the place of the source.
+    pub has_ended_move: bool,
     pub wants_image: bool,
     /// Its whole log as a message, if it leads.
     pub leads_with: Option<MessageId>,
@@ -436,13 +450,14 @@ impl Copies {
     }
 
     fn number(&mut self, mut copy: Local) -> CopyId {
+        copy.hear_witnesses();
         let whole_log = copy.rest(self.has_lone_candidates);
         copy.member.raft.forget_accounts();
         if let Some(known) = self.states.get_index_of(&copy) {
             return known as CopyId;
         }
         let raft = &copy.member.raft;
-        let (log, shape) = (raft.log(), raft.members().latest());
+        let (log, shape, committed) = (raft.log(), raft.members().latest(), raft.members().committed());
         let voters: Nodes = shape.voters.iter().map(|seat| seat.node.0).collect();
         let leads_with =
             whole_log.map(|envelope| self.number_message(Envelope { to: envelope.from, ..envelope }));
@@ -456,7 +471,9 @@ impl Copies {
             has_named_another: log.entries_after(0).any(|entry| names_another(entry.payload)),
             is_ready: raft.is_ready(),
             is_unknown: copy.is_unknown,
-            is_learner: raft.members().committed().learner == Some(raft.me()),
+            is_learner: committed.learner == Some(raft.me()),
+            has_ended_move: [1, 2, DESTINATION].map(seat).iter().all(|it| committed.voters.contains(it))
+                && committed.voters.len() == 3,
             wants_image: copy.wants_image,
             leads_with,
         });

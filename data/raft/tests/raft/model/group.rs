@@ -16,6 +16,7 @@ pub const NOTHING_LOST: &str = "a leader holds all that earlier terms committed"
 pub const THREE_VOTERS: &str = "no membership has fewer than three voters";
 pub const ELECTABLE: &str = "whichever copy is down, the others can elect a leader";
 pub const OUTLASTS_RACK: &str = "the others can elect a leader while both ends of the move are down";
+const MOVE_ENDS: &str = "some state has a finished move";
 
 /// The copy that has a backup. Without a move the copies are alike, so this loses no case.
 const FRAGILE: Node = 1;
@@ -93,6 +94,7 @@ pub struct Group {
     prunings: HashMap<(u32, Commits), u32>,
     /// The copies that have been tried for elections. The network makes no difference to those.
     electable: HashSet<[CopyId; 4]>,
+    has_ended_move: bool,
 }
 
 /// The network.
@@ -172,7 +174,8 @@ impl Group {
         let (networks, sendings, prunings, electable) = Default::default();
         let mut copies = Copies::new(!bounds.late_messages);
         let empty = [1, 2, 3, 4].map(|node| copies.empty(node));
-        let mut group = Self { bounds, copies, empty, networks, sendings, prunings, electable };
+        let mut group =
+            Self { bounds, copies, empty, networks, sendings, prunings, electable, has_ended_move: false };
         let state = State { copies: empty, network: group.number(Vec::new()), ..State::default() };
         let state = group.nodes().fold(state, |state, node| group.recover(state, node));
         (group, state)
@@ -514,6 +517,7 @@ impl Model for Group {
             let known = facts.base.saturating_sub(1).min(through) as usize..through as usize;
             facts.terms[known.clone()] == state.committed[known]
         };
+        self.has_ended_move |= self.nodes().any(|node| self.facts(state, node).has_ended_move);
         require(!state.has_two_leaders, ONE_LEADER)?;
         for facts in self.all(state) {
             let is_current_leader = facts.leads_with.is_some() && facts.term >= term;
@@ -533,6 +537,10 @@ impl Model for Group {
         let is_first_failure = self.all(state).all(|facts| !facts.has_named_another);
         let is_required = self.bounds.outlasts_rack && is_first_failure;
         require(!is_required || self.can_elect(state, Nodes::from_iter([SOURCE, DESTINATION])), OUTLASTS_RACK)
+    }
+
+    fn check_reach(&self) -> Result<(), &'static str> {
+        if self.bounds.moves == Move::None || self.has_ended_move { Ok(()) } else { Err(MOVE_ENDS) }
     }
 
     fn describe(&self, state: &State) -> String {

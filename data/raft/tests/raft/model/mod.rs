@@ -28,6 +28,11 @@ trait Model {
     /// The first property that the state breaks.
     fn check(&mut self, state: &Self::State) -> Result<(), &'static str>;
 
+    /// What no state has shown, once all have been checked. A search that stops short of its subject proves nothing.
+    fn check_reach(&self) -> Result<(), &'static str> {
+        Ok(())
+    }
+
     fn describe(&self, state: &Self::State) -> String;
 }
 
@@ -57,6 +62,7 @@ fn explore<M: Model>((mut group, first): (M, M::State)) -> Result<usize, String>
             .extend(next.drain(..).filter(&mut is_new).map(|next| Rc::new(Trail(next, Some(trail.clone())))));
         count += 1;
     }
+    group.check_reach().map_err(|property| format!("it is not true that {property}, among {count}"))?;
     Ok(count)
 }
 
