@@ -52,18 +52,6 @@ pub enum Ask {
     /// Several transactions that have their locks and no watches, in one entry. Each commits or not by itself. It never
     /// waits, and replies with [`Told::Each`] or [`Told::Apart`].
     DecideEach(Vec<Decide>),
-    /// It never waits. It replies with [`Told::Each`], or else has had no effect. Only under
-    /// [`Feature::SharedSteps`](crate::Feature::SharedSteps).
-    Each(Each),
-}
-
-/// Steps of any transactions and tags, which share one entry of a range. One that would have to wait, or whose tag lies in another
-/// range, gets [`Told::Apart`]. They run and reply in this order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Each {
-    pub finishes: Vec<(Bytes, Finish)>,
-    /// They have no watches.
-    pub locks: Vec<(Bytes, Lock)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,7 +158,7 @@ pub enum Told {
     /// The step has had no effect.
     NoRepeat,
     Each(Vec<Told>),
-    /// The step has had no effect, and must be sent by itself.
+    /// The `Decide` has had no effect, and must be sent by itself.
     Apart,
 }
 
@@ -236,33 +224,7 @@ impl TagStep {
 
     /// Whether it only ends what earlier steps began. Such a step runs even on a full disk or on closed keys.
     pub fn is_ending(&self) -> bool {
-        !matches!(self.ask, Ask::Decide(_) | Ask::DecideEach(_)) && self.locks().next().is_none()
-    }
-
-    /// The locks that it would take, each with its tag.
-    pub fn locks(&self) -> impl Iterator<Item = (&Bytes, &Lock)> {
-        let (own, shared) = match &self.ask {
-            Ask::Lock(lock) => (Some((&self.tag, lock)), &[][..]),
-            Ask::Each(each) => (None, &each.locks[..]),
-            _ => (None, &[][..]),
-        };
-        own.into_iter().chain(shared.iter().map(|(tag, lock)| (tag, lock)))
-    }
-
-    /// The same for those that it would free.
-    pub fn finishes(&self) -> impl Iterator<Item = (&Bytes, &Finish)> {
-        let (own, shared) = match &self.ask {
-            Ask::Finish(finish) => (Some((&self.tag, finish)), &[][..]),
-            Ask::Each(each) => (None, &each.finishes[..]),
-            _ => (None, &[][..]),
-        };
-        own.into_iter().chain(shared.iter().map(|(tag, finish)| (tag, finish)))
-    }
-
-    /// All in which it may read or write. One may come several times.
-    pub fn tags(&self) -> impl Iterator<Item = &Bytes> {
-        let shared = self.finishes().map(|it| it.0).chain(self.locks().map(|it| it.0));
-        [&self.tag].into_iter().chain(shared)
+        !matches!(self.ask, Ask::Lock(_) | Ask::Decide(_) | Ask::DecideEach(_))
     }
 
     /// The transactions that it would commit.

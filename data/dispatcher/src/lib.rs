@@ -17,6 +17,7 @@ use countersign_transactions::{Driver as Transactions, Ranges};
 use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
+use countersign_types::transaction::Ask;
 use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
     Charter, Failure, Feature, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId,
@@ -244,8 +245,7 @@ struct Steps<'a>(&'a mut Router);
 
 impl Ranges for Steps<'_> {
     fn submit(&mut self, now: Now, request: u32, command: Command, patience_ms: Millis) {
-        let frees_locks = matches!(&command, Command::Across(step)
-            if step.locks().next().is_none() || step.finishes().next().is_some());
+        let frees_locks = matches!(&command, Command::Across(step) if !matches!(step.ask, Ask::Lock(_)));
         self.0.submit_within(now, FIRST_STEP_TAG | u64::from(request), command, patience_ms, frees_locks);
     }
 

@@ -67,7 +67,7 @@ pub fn only_deletes(command: &Command) -> bool {
         }
         // Locks and outcomes last only moments, and a transaction that has committed must be finished.
         Command::Across(step) => match &step.ask {
-            Ask::Lock(_) | Ask::Each(_) => step.locks().all(|(_, lock)| lock.adds_nothing),
+            Ask::Lock(lock) => lock.adds_nothing,
             Ask::Decide(_) | Ask::DecideEach(_) => {
                 step.decisions().iter().all(|it| it.only_repeats || it.ops.iter().all(adds_nothing))
             }

@@ -42,9 +42,7 @@ pub fn write(
             let reply = purge::run(span, bounds, clock, None, source, effects)?;
             Ok(reply.unwrap_or_else(|| purge::unfinished(span)))
         }
-        Command::Across(step) => {
-            Ok(Reply::Across(locks::run((step, bounds), clock, source, effects)?.into()))
-        }
+        Command::Across(step) => Ok(Reply::Across(locks::run(step, clock, source, effects)?.into())),
         Command::Cancel { .. } => Ok(Reply::Cancelled),
         _ => unreachable!("no other command writes"),
     }

@@ -23,7 +23,7 @@ pub fn refuses(closed: &[Closed], command: &Command) -> bool {
         // No snapshot opens while keys are closed, so any that can be read is from before the restore.
         Command::Snapshot(step) => matches!(step.phase, Phase::Keep { .. }),
         Command::At(_) | Command::Export(_) | Command::Restore(_) | Command::Cancel { .. } => false,
-        Command::Across(step) => !step.is_ending() && step.tags().any(|tag| closed.contains(tag)),
+        Command::Across(step) if step.is_ending() => false,
         Command::Page { span, .. } | Command::Purge { span } => closed.overlaps(span),
         Command::Import { .. } => true,
         _ => matches!(command.route(), Route::At(key) if closed.contains(keys::group(key))),

@@ -4,6 +4,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::disk::Space;
 use countersign_types::keys;
 use countersign_types::restore::RestoreStep;
+use countersign_types::transaction::Ask;
 
 use crate::locks::rows::{self, Subject};
 use crate::{backup, locks, once, snapshot};
@@ -45,7 +46,7 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
         }
         _ if space == Space::Locks => match (command, rows::subject(key)) {
             (Command::At(_) | Command::Export(_), _) => false,
-            (Command::Across(step), _) => step.tags().any(|tag| *locks::tag_of(space, key) == **tag),
+            (Command::Across(step), _) => *locks::tag_of(space, key) == *step.tag,
             (Command::One(_) | Command::Atomic { .. }, Some(Subject::Packed(tag))) => {
                 locks::wanted_by(command).iter().any(|it| *locks::tag_of(it.space, &it.key) == *tag)
             }
@@ -56,11 +57,10 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
             (_, Some(Subject::Lock(space, row))) => depends_on(command, space, &row),
             _ => false,
         },
-        Command::Across(step) => {
-            let mut changes = step.finishes().flat_map(|(_, finish)| &finish.changes);
-            changes.any(|change| change.space == space && *change.key == *key)
-                || locks::wanted_by(command).iter().any(|it| it.space == space && *it.key == *key)
+        Command::Across(step) if let Ask::Finish(finish) = &step.ask => {
+            finish.changes.iter().any(|change| change.space == space && *change.key == *key)
         }
+        Command::Across(_) => locks::wanted_by(command).iter().any(|it| it.space == space && *it.key == *key),
         Command::At(at) => depends_on(&at.command(), space, key),
         Command::One(op) => is_named(op),
         Command::Atomic { watches, ops } => {

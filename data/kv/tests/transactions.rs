@@ -7,7 +7,7 @@ use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::transaction::{Ask, Decide, Each, Finish, Lock, Name, TagStep, Told};
+use countersign_types::transaction::{Ask, Decide, Finish, Lock, Name, TagStep, Told};
 use countersign_types::wire::MAX_REQUEST_MEMORY_BYTES;
 use countersign_types::{Bytes, Span, codec};
 
@@ -174,19 +174,4 @@ fn a_payments_locks_take_one_row_and_stop_just_the_listings_that_reach_them() {
     }
     let several_tags = Command::Point { keys: vec!["{0}".into(), "{a}m".into()] };
     assert!(locks::conflict(&several_tags, &Span::default(), &mut store).unwrap().is_some());
-}
-
-#[test]
-fn steps_that_share_an_entry_are_held_to_their_own_tags_and_to_their_range() {
-    let Command::Across(own) = lock(&set_once(["{a}x", "{z}x"])) else { unreachable!() };
-    let Ask::Lock(own) = own.ask else { unreachable!() };
-    let each = |tag: &str| {
-        step("{0}", Ask::Each(Each { finishes: Vec::new(), locks: vec![(tag.into(), own.clone())] }))
-    };
-    assert!(kv::check(&each("{b}")).is_err() && kv::check(&each("{a}")).is_ok());
-    let (mut store, mut effects) = (MemoryDisk::default().store(), Vec::new());
-    let clock = Clock { now_ms: 7, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: true };
-    let lower = Span { start: Bytes::new(), end: Some("{a}".into()) };
-    let reply = kv::write(&each("{a}"), &lower, clock, &mut store, &mut effects).unwrap();
-    assert_eq!((reply, effects), (Reply::Across(Told::Each(vec![Told::Apart]).into()), Vec::new()));
 }

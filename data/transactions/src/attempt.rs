@@ -27,7 +27,7 @@ use crate::plan::step;
 /// What a request is for.
 pub enum Purpose {
     Probe,
-    Lock { tag: Bytes, may_share: bool },
+    Lock(Bytes),
     Decide { may_share: bool },
     Find,
     Resolve,
@@ -236,7 +236,7 @@ impl Attempt {
             }
             (Purpose::Probe, Ok(_)) => {}
             (Purpose::Probe, Err(failure)) => self.fail(failure, agenda),
-            (Purpose::Lock { tag, .. }, result) => self.absorb_lock(tag, result, agenda),
+            (Purpose::Lock(tag), result) => self.absorb_lock(tag, result, agenda),
             (Purpose::Decide { .. }, result) => self.absorb_decision(result, agenda),
             (Purpose::Find, Ok(Reply::Across(told))) if *told == Told::Found(true) => self.resolve(agenda),
             (Purpose::Resolve, Ok(Reply::Across(told))) => {
@@ -253,7 +253,7 @@ impl Attempt {
 
     fn send(&mut self, purpose: Purpose, command: Command, agenda: &mut Agenda) {
         let deadline_ms = match (&purpose, &self.call) {
-            (Purpose::Probe | Purpose::Lock { .. } | Purpose::Decide { .. }, Some(call)) => {
+            (Purpose::Probe | Purpose::Lock(_) | Purpose::Decide { .. }, Some(call)) => {
                 call.most_urgent().deadline_ms
             }
             _ => agenda.now_ms + CLEARING_PATIENCE_MS,
@@ -272,9 +272,7 @@ impl Attempt {
             self.stage = Stage::Locking(round);
             let locks = Vec::from_iter(call.plan.locks(self.name, round).map(|(tag, it)| (tag.clone(), it)));
             self.asked = locks.iter().map(|(tag, _)| (tag.clone(), false)).collect();
-            return locks
-                .into_iter()
-                .for_each(|(tag, lock)| self.send(Purpose::Lock { tag, may_share: true }, lock, agenda));
+            return locks.into_iter().for_each(|(tag, lock)| self.send(Purpose::Lock(tag), lock, agenda));
         }
         self.decide(true, agenda);
     }
@@ -298,10 +296,6 @@ impl Attempt {
             Ok(Reply::Across(told)) => Ok(*told),
             other => Err(other),
         };
-        if let (Ok(Told::Apart), Stage::Locking(round), Some(call)) = (&told, self.stage, &self.call) {
-            let lock = call.plan.lock(self.name, round, &tag);
-            return self.send(Purpose::Lock { tag, may_share: false }, lock, agenda);
-        }
         if let Ok(at) = self.asked.binary_search_by(|(asked, _)| asked.cmp(&tag)) {
             self.asked[at].1 = true;
         }

@@ -71,7 +71,7 @@ pub fn results(count: usize, result: Result<Reply, Failure>) -> Vec<Result<Reply
             Told::Apart | Told::Refused(_) => vec![told(Told::Apart); count],
             _ => vec![Err(Failure::Unknown); count],
         },
-        Ok(Reply::Aborted) => vec![told(Told::Apart); count],
+        Ok(Reply::Aborted) => vec![Ok(Reply::Aborted); count],
         Ok(_) | Err(Failure::Unknown) => vec![Err(Failure::Unknown); count],
         Err(failure) if failure.is_transient() => vec![Err(failure); count],
         // It may concern only one of them.

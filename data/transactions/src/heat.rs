@@ -73,10 +73,6 @@ impl Heat {
         if want.space == Space::Data { self.count_of(&want.key) } else { 0 }
     }
 
-    pub fn is_hot(&self, key: &[u8]) -> bool {
-        self.count_of(key) >= HOT_COUNT
-    }
-
     /// The counts of the hot keys among these that need a lock to themselves, highest first.
     pub fn rivals<'a>(&self, wants: impl IntoIterator<Item = &'a Want>) -> Vec<u16> {
         let exclusive = wants.into_iter().filter(|it| it.mode == Mode::Write);
@@ -167,7 +163,7 @@ mod tests {
             let bank = ["z", "z", "z", "z", "b", "b", "a"][payment % 7];
             heat.note([bank.into(), format!("customer{payment}").into()].iter());
         }
-        assert!((0..200_000).all(|other| !heat.is_hot(format!("other{other}").as_bytes())));
+        assert!((0..200_000).all(|other| heat.count_of(format!("other{other}").as_bytes()) < HOT_COUNT));
         assert_eq!(heat.home(&wants(&["a", "b", "z"].map(|it| (it, Mode::Write)))).unwrap().key, "b");
     }
 

@@ -16,8 +16,7 @@
 //! - `gate` holds a command back until its nodes' `window`s have room, or until `waits` has it refused.
 //! - `jams` gathers the commands whose keys are fought over, and `echoes` spares it needless recoveries.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
-//! - `decisions` puts several attempts' commits in one entry, and `entries` their other steps.
-//! - `doubts` keeps the commits whose fate is unknown.
+//! - `decisions` puts several attempts' commits in one entry, and `doubts` keeps those whose fate is unknown.
 //! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
 
@@ -26,7 +25,6 @@ mod call;
 mod decisions;
 mod doubts;
 mod echoes;
-mod entries;
 mod gate;
 mod heat;
 mod jams;
@@ -41,9 +39,9 @@ mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countersign_types::command::{Command, Reply, Route};
+use countersign_types::command::{Command, Route};
 use countersign_types::encoded::EncodedReply;
-use countersign_types::transaction::{Ask, Name, Since, Told};
+use countersign_types::transaction::{Ask, Name, Since};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Feature, Millis, Now, ProcessId, RangeId};
 use slab::Slab;
@@ -53,7 +51,6 @@ use call::{Call, Client};
 use decisions::Decisions;
 use doubts::Doubts;
 use echoes::Echoes;
-use entries::{Class, Entries};
 use gate::{Gate, Kind, Sent, Work};
 use heat::Heat;
 use jams::Jams;
@@ -113,8 +110,9 @@ enum Request {
         reading: usize,
         part: usize,
     },
-    /// Several steps in one entry.
-    Each(Vec<Request>),
+    Decisions {
+        attempts: Vec<usize>,
+    },
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
     Forget,
 }
@@ -143,7 +141,6 @@ pub struct Driver {
     jams: Jams,
     waits: Waits,
     decisions: Decisions,
-    entries: Entries<Request>,
     doubts: Doubts,
     echoes: Echoes,
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
@@ -227,11 +224,31 @@ impl Driver {
         let decode = |result: Result<EncodedReply, _>| result?.decode().ok_or(Failure::Unknown);
         let (request, sent) = self.requests.remove(request as usize);
         sent.into_iter().for_each(|sent| self.gate.note_result(sent, result.is_ok(), now));
+        let may_pass = |failure: &Failure| failure.is_transient() || *failure == Failure::Unknown;
         match request {
-            Request::Each(each) => {
-                for (result, request) in decisions::results(each.len(), decode(result)).into_iter().zip(each)
+            Request::Finish(finish)
+                if finish.tries < FINISH_TRIES && result.as_ref().is_err_and(may_pass) =>
+            {
+                self.attempts[finish.attempt].has_failed = true;
+                self.unfinished.push(finish);
+            }
+            Request::Finish(Finish { attempt, .. }) => {
+                let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+                self.attempts[attempt].absorb(Purpose::Finish, decode(result), agenda);
+                self.carry_out(ranges, now, attempt);
+            }
+            Request::Step { attempt, purpose } => {
+                let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+                self.attempts[attempt].absorb(purpose, decode(result), agenda);
+                self.carry_out(ranges, now, attempt);
+            }
+            Request::Decisions { attempts } => {
+                for (result, attempt) in
+                    decisions::results(attempts.len(), decode(result)).into_iter().zip(attempts)
                 {
-                    self.absorb_step(ranges, now, request, result);
+                    let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
+                    self.attempts[attempt].absorb(Purpose::Decide { may_share: true }, result, agenda);
+                    self.carry_out(ranges, now, attempt);
                 }
             }
             Request::Read { reading, part } => {
@@ -239,35 +256,7 @@ impl Driver {
                 self.read_on(ranges, now, reading, progress);
             }
             Request::Forget => {}
-            step => self.absorb_step(ranges, now, step, decode(result)),
         }
-    }
-
-    fn absorb_step(
-        &mut self,
-        ranges: &mut impl Ranges,
-        now: Now,
-        request: Request,
-        result: Result<Reply, Failure>,
-    ) {
-        let may_pass = |failure: &Failure| failure.is_transient() || *failure == Failure::Unknown;
-        let (attempt, purpose) = match request {
-            Request::Finish(finish) if matches!(&result, Ok(Reply::Across(told)) if **told == Told::Apart) => {
-                return self.send_finish(ranges, now, finish);
-            }
-            Request::Finish(finish)
-                if finish.tries < FINISH_TRIES && result.as_ref().is_err_and(may_pass) =>
-            {
-                self.attempts[finish.attempt].has_failed = true;
-                return self.unfinished.push(finish);
-            }
-            Request::Finish(Finish { attempt, .. }) => (attempt, Purpose::Finish),
-            Request::Step { attempt, purpose } => (attempt, purpose),
-            _ => unreachable!("it is one attempt's"),
-        };
-        let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
-        self.attempts[attempt].absorb(purpose, result, agenda);
-        self.carry_out(ranges, now, attempt);
     }
 
     /// For a transaction that a leader has had for long.
@@ -304,14 +293,7 @@ impl Driver {
             self.begin(ranges, now);
         }
         for (attempts, command, deadline_ms) in self.decisions.take() {
-            let purpose = || Purpose::Decide { may_share: true };
-            let each = attempts.into_iter().map(|attempt| Request::Step { attempt, purpose: purpose() });
-            self.send(ranges, now, Request::Each(each.collect()), command, deadline_ms);
-        }
-        for entry in self.entries.take() {
-            let deadline_ms = entry.deadline_ms;
-            let (command, each) = entry.into_command();
-            self.send(ranges, now, Request::Each(each), command, deadline_ms);
+            self.send(ranges, now, Request::Decisions { attempts }, command, deadline_ms);
         }
         if now.steady_ms < self.finished.1 + FORGET_AFTER_MS {
             return;
@@ -336,7 +318,6 @@ impl Driver {
             && self.gate.waiting == 0
             && self.unfinished.is_empty()
             && self.decisions.is_empty()
-            && self.entries.is_empty()
             && self.resting.is_empty()
             && self.paused.is_empty()
             && self.finished.0.is_empty()
@@ -419,10 +400,10 @@ impl Driver {
         deadline_ms: Millis,
     ) {
         let load = match &request {
-            Request::Step { purpose: Purpose::Lock { .. } | Purpose::Decide { .. }, .. } => {
+            Request::Step { purpose: Purpose::Lock(_) | Purpose::Decide { .. }, .. } => {
                 Some((Kind::Planned, 1))
             }
-            Request::Each(each) => Some((Kind::Planned, each.len() as u32)),
+            Request::Decisions { attempts } => Some((Kind::Planned, attempts.len() as u32)),
             Request::Finish(_) => Some((Kind::Write, 1)),
             Request::Read { .. } => Some((Kind::Read, 1)),
             Request::Step { .. } | Request::Forget => None,
@@ -432,42 +413,9 @@ impl Driver {
         ranges.submit(now, request, command, deadline_ms.saturating_sub(now.steady_ms));
     }
 
-    /// The same for a lock or a finish, which may wait for others until the end of the turn.
-    fn gather(
-        &mut self,
-        ranges: &mut impl Ranges,
-        now: Now,
-        request: Request,
-        command: Command,
-        deadline_ms: Millis,
-    ) {
-        match &command {
-            Command::Across(step)
-                if ranges.has(Feature::SharedSteps)
-                    && let Some(class) = Class::of(step, &self.heat) =>
-            {
-                // It takes its room now, or the gate would give that to a new command.
-                if let Request::Finish(_) = request {
-                    self.gate.expect(ranges, &step.tag);
-                }
-                self.entries.add((class, ranges.range_of(&step.tag)), request, command, deadline_ms)
-            }
-            _ => self.send(ranges, now, request, command, deadline_ms),
-        }
-    }
-
-    /// Only the first try shares an entry.
     fn send_finish(&mut self, ranges: &mut impl Ranges, now: Now, finish: Finish) {
-        let (command, tries) = (finish.command.clone(), finish.tries + 1);
-        let send = if tries == 1 { Self::gather } else { Self::send };
-        send(
-            self,
-            ranges,
-            now,
-            Request::Finish(Finish { tries, ..finish }),
-            command,
-            now.steady_ms + CLEARING_PATIENCE_MS,
-        );
+        let (command, finish) = (finish.command.clone(), Finish { tries: finish.tries + 1, ..finish });
+        self.send(ranges, now, Request::Finish(finish), command, now.steady_ms + CLEARING_PATIENCE_MS);
     }
 
     fn shed(&mut self, at_gate: Vec<Work>, in_lines: Vec<Call>) {
@@ -586,9 +534,6 @@ impl Driver {
             match next {
                 Next::Send(Purpose::Finish, command, _) => {
                     self.send_finish(ranges, now, Finish { attempt: place, command, tries: 0 })
-                }
-                Next::Send(purpose @ Purpose::Lock { may_share: true, .. }, command, deadline_ms) => {
-                    self.gather(ranges, now, Request::Step { attempt: place, purpose }, command, deadline_ms)
                 }
                 Next::Send(purpose, command, deadline_ms) => {
                     let may_share = matches!(purpose, Purpose::Decide { may_share: true });

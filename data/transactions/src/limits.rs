@@ -100,11 +100,9 @@ pub const REFUSED_LOOKS: u32 = 2;
 pub const CROWDED_TAGS: usize = 3;
 /// A command that locks fewer tags than this holds none while it waits. It can stop no wide one, and so stays out of its line.
 pub const JOINING_TAGS: usize = 2;
-/// The most keys and bytes of the steps that share one entry. Any that has more goes by itself.
+/// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
-/// Steps that share an entry all have the least time that any of them has left, so their deadlines are about this close.
-pub const SHARED_DEADLINES_MS: Millis = 400;
 /// Commands of one millisecond get ages a microsecond apart, which may run ahead of the date by this many.
 pub const MOST_AGES_AHEAD: u64 = MAX_TRANSACTIONS as u64;
 /// An unknown outcome that no one has asked about for so many reviews is forgotten. That is no time, since a router may be paused.

@@ -203,19 +203,11 @@ impl Plan {
     }
 
     pub fn locks(&self, name: Name, round: usize) -> impl Iterator<Item = (&Bytes, Command)> {
-        self.rounds[round].iter().map(move |(tag, lock)| (tag, self.named(name, tag, lock)))
-    }
-
-    /// One of those.
-    pub fn lock(&self, name: Name, round: usize, tag: &Bytes) -> Command {
-        let at = self.rounds[round].binary_search_by(|it| it.0.cmp(tag)).expect("it is of that round");
-        self.named(name, tag, &self.rounds[round][at].1)
-    }
-
-    fn named(&self, name: Name, tag: &Bytes, lock: &Lock) -> Command {
-        let mut lock = Lock { name, ..lock.clone() };
-        lock.wants.retain(|it| !self.omits_other_ids || (it.space, it.mode) != (Space::Once, Mode::Read));
-        step(tag, Ask::Lock(lock))
+        self.rounds[round].iter().map(move |(tag, lock)| {
+            let mut lock = Lock { name, ..lock.clone() };
+            lock.wants.retain(|it| !self.omits_other_ids || (it.space, it.mode) != (Space::Once, Mode::Read));
+            (tag, step(tag, Ask::Lock(lock)))
+        })
     }
 
     /// Refuses it if the rows that the locks have `given` make it too large.

@@ -36,9 +36,8 @@ impl Ranges for Asked {
         true
     }
 
-    /// All tags are in one range, where their steps would be hard to tell apart.
-    fn has(&self, feature: Feature) -> bool {
-        feature != Feature::SharedSteps
+    fn has(&self, _: Feature) -> bool {
+        true
     }
 }
 

@@ -24,9 +24,6 @@ pub enum Feature {
     /// Leaders log [`Decision::RunAndPackLocks`](crate::wire::write::Decision::RunAndPackLocks).
     PackedLocks,
 
-    /// Routers send [`Ask::Each`](crate::transaction::Ask::Each).
-    SharedSteps,
-
     /// A node's notebook may have lines for the node itself, which say how far a copy has spoken ahead of its disk.
     KeptWords,
 

@@ -3,7 +3,7 @@
 use countersign_types::command::{Effect, Mark, Op};
 use countersign_types::disk::Space;
 use countersign_types::keys::group;
-use countersign_types::transaction::{Ask, Decide, Each, Finish, Lock, Mode, Share, TagStep, Told};
+use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Share, TagStep, Told};
 use countersign_types::{Bytes, codec};
 
 use super::wants::tag_of;
@@ -23,27 +23,17 @@ fn shares_bytes(shares: &[Share]) -> usize {
     shares.iter().map(|share| item_bytes(&share.tag) + rows_bytes(&share.changes)).sum()
 }
 
-fn lock_bytes(Lock { home, wants, .. }: &Lock) -> usize {
-    wants.iter().map(|it| item_bytes(&it.key)).sum::<usize>() + item_bytes(home)
-}
-
-fn finish_bytes(Finish { home, changes, .. }: &Finish) -> usize {
-    item_bytes(home) + rows_bytes(changes)
-}
-
 /// What a step counts for against [`MAX_COMMAND_BYTES`](crate::MAX_COMMAND_BYTES).
 pub(crate) fn step_bytes(step: &TagStep) -> usize {
     let own = match &step.ask {
-        Ask::Lock(lock) => lock_bytes(lock),
-        Ask::Each(Each { finishes, locks }) => {
-            let finishes = finishes.iter().map(|(tag, it)| item_bytes(tag) + finish_bytes(it));
-            finishes.chain(locks.iter().map(|(tag, it)| item_bytes(tag) + lock_bytes(it))).sum()
+        Ask::Lock(Lock { home, wants, .. }) => {
+            wants.iter().map(|it| item_bytes(&it.key)).sum::<usize>() + item_bytes(home)
         }
         Ask::Decide(_) | Ask::DecideEach(_) => {
             let bytes = |it: &Decide| it.ops.iter().map(op_bytes).sum::<usize>() + rows_bytes(&it.given);
             step.decisions().iter().map(bytes).sum()
         }
-        Ask::Finish(finish) => finish_bytes(finish),
+        Ask::Finish(Finish { home, changes, .. }) => item_bytes(home) + rows_bytes(changes),
         Ask::Find { home, .. } => item_bytes(home),
         Ask::Resolve(name) => codec::size(name),
         // Each deletes a row that begins with the tag.
@@ -61,11 +51,6 @@ pub(crate) fn step_keys(step: &TagStep) -> usize {
         // Each has an outcome to store.
         Ask::DecideEach(each) => each.iter().map(|decide| keys(decide) + 1).sum(),
         Ask::Finish(Finish { changes, .. }) => changes.len().max(1),
-        Ask::Each(Each { finishes, locks }) => {
-            let counts =
-                finishes.iter().map(|it| it.1.changes.len()).chain(locks.iter().map(|it| it.1.wants.len()));
-            counts.map(|count| count.max(1)).sum()
-        }
         Ask::Find { .. } | Ask::Resolve(_) => 1,
         Ask::Forget(names) => names.len(),
     }
@@ -96,17 +81,17 @@ pub(crate) fn check(step @ TagStep { tag, ask }: &TagStep) -> Result<(), String>
     let is_own = |space, key: &[u8]| *tag_of(space, key) == **tag;
     let is_watch_own = |(key, _): &(Bytes, Mark)| is_own(Space::Data, key);
     let is_fit = match ask {
-        Ask::Lock(lock) => is_fit_lock(tag, lock)?,
-        Ask::Finish(finish) => is_fit_finish(tag, finish)?,
-        Ask::Each(Each { finishes, locks }) => {
-            let mut is_fit = step.tags().all(|tag| check_key(tag).is_ok() && group(tag) == tag);
-            for (tag, finish) in finishes {
-                is_fit &= is_fit_finish(tag, finish)?;
-            }
-            for (tag, lock) in locks {
-                is_fit &= is_fit_lock(tag, lock)? && lock.watches.is_empty();
-            }
-            is_fit
+        Ask::Lock(Lock { home, wants, watches, .. }) => {
+            check_key(home)?;
+            let is_locked = |(key, _): &(Bytes, Mark)| {
+                wants.binary_search_by(|it| (it.space, &it.key).cmp(&(Space::Data, key))).is_ok()
+            };
+            are_rows(wants.iter().map(|it| (it.space, &it.key)), is_own)
+                && wants
+                    .iter()
+                    .all(|it| it.space == Space::Data || matches!(it.mode, Mode::Read | Mode::Write))
+                && watches.iter().all(is_locked)
+                && home != tag
         }
         Ask::Decide(_) | Ask::DecideEach(_) => {
             step.decisions().iter().flat_map(|it| &it.ops).try_for_each(|op| check_op(op).map(drop))?;
@@ -115,6 +100,10 @@ pub(crate) fn check(step @ TagStep { tag, ask }: &TagStep) -> Result<(), String>
                     && watches.iter().all(|watch| is_watch_own(watch) && matches!(ask, Ask::Decide(_)))
             })
         }
+        Ask::Finish(Finish { home, changes, .. }) => {
+            check_key(home)?;
+            are_rows(changes.iter().map(|it| (it.space, &it.key)), is_own)
+        }
         Ask::Find { home, .. } => check_key(home).is_ok(),
         Ask::Resolve(_) | Ask::Forget(_) => true,
     };
@@ -122,22 +111,6 @@ pub(crate) fn check(step @ TagStep { tag, ask }: &TagStep) -> Result<(), String>
         return Err("a step of a transaction names rows out of order, or of another tag".into());
     }
     check_total(step_bytes(step))
-}
-
-fn is_fit_lock(tag: &Bytes, Lock { home, wants, watches, .. }: &Lock) -> Result<bool, String> {
-    check_key(home)?;
-    let is_locked = |(key, _): &(Bytes, Mark)| {
-        wants.binary_search_by(|it| (it.space, &it.key).cmp(&(Space::Data, key))).is_ok()
-    };
-    Ok(are_rows(wants.iter().map(|it| (it.space, &it.key)), |space, key| *tag_of(space, key) == **tag)
-        && wants.iter().all(|it| it.space == Space::Data || matches!(it.mode, Mode::Read | Mode::Write))
-        && watches.iter().all(is_locked)
-        && home != tag)
-}
-
-fn is_fit_finish(tag: &Bytes, Finish { home, changes, .. }: &Finish) -> Result<bool, String> {
-    check_key(home)?;
-    Ok(are_rows(changes.iter().map(|it| (it.space, &it.key)), |space, key| *tag_of(space, key) == **tag))
 }
 
 /// Whether these are keys and ids in ascending order, all of which `belong`.

@@ -34,7 +34,7 @@ fn find(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<Option<
             stops_decision(&step.tag, decide, rows)
         }
         Command::Across(step) if let Ask::Lock(lock) = &step.ask => first_in_the_way(&lock.wants, rows),
-        // One of several parts checks each as it comes to that.
+        // `DecideEach` checks each of its transactions as it comes to that, and the rest never wait.
         Command::Across(_) => Ok(None),
         Command::One(_) | Command::Atomic { .. }
             if !names_a_locked_row((command.ops(), command.watches()), None, rows)? =>
@@ -56,7 +56,7 @@ pub(super) fn stops_decision(
     }
 }
 
-pub(super) fn first_in_the_way(wants: &[Want], rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
+fn first_in_the_way(wants: &[Want], rows: &mut dyn Rows) -> Result<Option<Bytes>, DiskError> {
     let (mut last_tag, mut packed) = (None, None);
     for want in wants {
         let tag = tag_of(want.space, &want.key);

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 
 use countersign_types::command::{Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
-use countersign_types::transaction::{
-    Ask, Decide, Each, Finish, Lock, Mode, Name, Need, Share, TagStep, Told,
-};
+use countersign_types::transaction::{Ask, Decide, Finish, Lock, Mode, Name, Need, Share, TagStep, Told};
 use countersign_types::{Bytes, Span, codec};
 use serde::Serialize;
 
 use super::bounds::{REMEMBERED_ROWS_BYTES, rows_bytes, told_bytes};
-use super::conflict::{first_in_the_way, share, stops_decision};
+use super::conflict::{share, stops_decision};
 use super::rows::{Held, Holder, Packed, holder_key, is_outcome, lock_key, outcome_key, packed_key};
 use super::wants::{tag_of, wants};
 use crate::draft::Draft;
@@ -21,9 +19,8 @@ use crate::limits::{MAX_COMMAND_BYTES, MAX_REPLY_BYTES};
 use crate::once::{self, Kept};
 use crate::{Clock, execute_all, parse_integer};
 
-/// In a range with these `bounds`.
 pub(crate) fn run(
-    (TagStep { tag, ask }, bounds): (&TagStep, &Span),
+    TagStep { tag, ask }: &TagStep,
     clock: Clock,
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
@@ -34,7 +31,6 @@ pub(crate) fn run(
     let (mut draft, mut ruled) = (Draft::new(source, effects), Vec::new());
     let told = match ask {
         Ask::DecideEach(each) => decide_each(tag, each, clock, &mut draft)?,
-        Ask::Each(steps) => each(steps, bounds, clock, &mut draft, &mut ruled)?,
         Ask::Lock(step) => lock(tag, step, clock, &mut draft)?,
         Ask::Finish(step) => finish(tag, step, clock, &mut draft, &mut ruled)?,
         Ask::Find { name, home } if home == tag => {
@@ -54,34 +50,6 @@ pub(crate) fn run(
     }
     super::rulings::record_freed(ruled, effects, source)?;
     Ok(told)
-}
-
-/// A part that breaks a limit undoes them all.
-fn each(
-    Each { finishes, locks }: &Each,
-    bounds: &Span,
-    clock: Clock,
-    draft: &mut Draft,
-    ruled: &mut Vec<(Space, Bytes)>,
-) -> Result<Told, DiskError> {
-    let (mut replies, mut reply_bytes) = (Vec::with_capacity(finishes.len() + locks.len()), 0);
-    for (tag, step) in finishes {
-        replies.push(if bounds.contains(tag) {
-            finish(tag, step, clock, draft, ruled)?
-        } else {
-            Told::Apart
-        });
-    }
-    for (tag, step) in locks {
-        let may_run = bounds.contains(tag) && first_in_the_way(&step.wants, draft)?.is_none();
-        let told = if may_run { lock(tag, step, clock, draft)? } else { Told::Apart };
-        reply_bytes += told_bytes(&told);
-        if matches!(told, Told::Refused(_)) || reply_bytes > MAX_REPLY_BYTES / 2 {
-            return Ok(Told::Refused(Fault::ReplyTooLarge));
-        }
-        replies.push(told);
-    }
-    Ok(Told::Each(replies))
 }
 
 /// Whether the transaction holds any locks in the tag.

@@ -109,9 +109,6 @@ pub fn wanted_by(command: &Command) -> Cow<'_, [Want]> {
             BTreeSet::from_iter(keys).into_iter().map(watched).collect()
         }
         Command::Across(step) if let Ask::Lock(lock) = &step.ask => lock.wants[..].into(),
-        Command::Across(step) if let Ask::Each(_) = &step.ask => {
-            step.locks().flat_map(|(_, lock)| &lock.wants).cloned().collect()
-        }
         Command::Across(step) => {
             step.decisions().iter().flat_map(|it| wanted_at_home(&step.tag, it)).collect()
         }
@@ -127,14 +124,15 @@ pub(super) fn wanted_at_home(home: &[u8], decide: &Decide) -> Vec<Want> {
 
 /// The keys that a step may change or lock, whatever its range holds.
 pub fn named_keys(step: &TagStep) -> Vec<&Bytes> {
-    let locked = step.locks().flat_map(|(_, lock)| &lock.wants).filter(|it| it.mode != Mode::Read);
-    let finished = step.finishes().flat_map(|(_, finish)| &finish.changes).map(|change| &change.key);
-    let decided = step.decisions().iter().flat_map(|it| &it.ops).flat_map(Op::keys);
-    locked
-        .map(|it| &it.key)
-        .chain(finished)
-        .chain(decided.filter(|key| *keys::group(key) == *step.tag))
-        .collect()
+    match &step.ask {
+        Ask::Lock(lock) => lock.wants.iter().filter(|it| it.mode != Mode::Read).map(|it| &it.key).collect(),
+        Ask::Decide(_) | Ask::DecideEach(_) => {
+            let ops = step.decisions().iter().flat_map(|it| &it.ops);
+            ops.flat_map(Op::keys).filter(|key| *keys::group(key) == *step.tag).collect()
+        }
+        Ask::Finish(finish) => finish.changes.iter().map(|change| &change.key).collect(),
+        Ask::Find { .. } | Ask::Resolve(_) | Ask::Forget(_) => Vec::new(),
+    }
 }
 
 /// The tag that a row of any of a range's spaces belongs to.

@@ -31,8 +31,6 @@ pub struct Call {
     pub is_counted: bool,
     /// A background task has read its rows.
     pub is_fetched: bool,
-    /// One of the steps that share it would pass an older command. It is aborted, and its router sends them apart.
-    pub must_part: bool,
     /// And its pages of remembered replies, through this row.
     pub fetched_page: u64,
     pub listed: Option<Box<Listed>>,
@@ -74,7 +72,6 @@ impl Call {
             class,
             is_counted: false,
             is_fetched: false,
-            must_part: false,
             fetched_page: 0,
             listed: None,
             place: None,

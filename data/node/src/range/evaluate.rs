@@ -103,10 +103,14 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
 /// The rows that a command names and may read.
 fn named_rows(command: &Command) -> Vec<(Space, Bytes)> {
     match command {
-        Command::Across(step) => {
-            let changes = step.finishes().flat_map(|(_, finish)| &finish.changes);
-            let changed = changes.filter(|it| it.space == Space::Data).map(|it| (it.space, it.key.clone()));
-            changed.chain(kv::locks::wanted_by(command).iter().map(|it| (it.space, it.key.clone()))).collect()
+        Command::Across(step) if let Ask::Finish(finish) = &step.ask => finish
+            .changes
+            .iter()
+            .filter(|it| it.space == Space::Data)
+            .map(|it| (it.space, it.key.clone()))
+            .collect(),
+        Command::Across(_) => {
+            kv::locks::wanted_by(command).iter().map(|it| (it.space, it.key.clone())).collect()
         }
         _ => {
             let reading = command.ops().iter().filter(|op| !matches!(op, Op::Set { .. }));

@@ -7,6 +7,7 @@ use countersign_kv::taping;
 use countersign_types::command::{Command, Effect, Op, Route};
 use countersign_types::feed::{Beat, Change, Stamp, Tape};
 use countersign_types::restore::RestoreStep;
+use countersign_types::transaction::Ask;
 use countersign_types::wire::replica::Meaning;
 use countersign_types::{Bytes, Span, keys};
 
@@ -55,7 +56,7 @@ pub fn had_record(command: &Command, meaning: Meaning) -> bool {
 /// Where a write that is about to be worked out notes its changes, if the node keeps records.
 #[inline]
 pub fn blank(command: &Command, env: &Env) -> Option<Box<Taped>> {
-    let is_finish = matches!(command, Command::Across(step) if step.finishes().next().is_some());
+    let is_finish = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Finish(_)));
     let has_none = || match command {
         Command::Across(step) => step.decisions().is_empty() && !is_finish,
         other => matches!(other, Command::One(Op::Set { .. })) || !other.changes_data(),

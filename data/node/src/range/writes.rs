@@ -85,14 +85,10 @@ fn strains_full_disks(command: &Command, store: &dyn Store) -> bool {
     let Command::Across(step) = command else { return false };
     let (own, most) = (kv::command_bytes(command) as u64, room_for_transactions(store));
     match step.ask {
-        _ if step.locks().next().is_some() => store.lock_bytes() as u64 + own > most,
+        Ask::Lock(_) => store.lock_bytes() as u64 + own > most,
         Ask::Decide(_) | Ask::DecideEach(_) => own > most,
         _ => false,
     }
-}
-
-fn grants(told: &Told) -> bool {
-    if let Told::Each(each) = told { each.iter().any(grants) } else { matches!(told, Told::Granted(_)) }
 }
 
 impl Writes {
@@ -197,9 +193,7 @@ impl Writes {
             return self.purge(copy, (call, span), store, env, out);
         }
         // UNTIL-SIGNED: a router that has yet to learn of the signing could make a payment again in another order.
-        let overlooks_ids =
-            env.chain.charter().has(Feature::IdsInAllTags) && kv::reordered::are_overlooked(&call.command);
-        if overlooks_ids || std::mem::take(&mut call.must_part) {
+        if env.chain.charter().has(Feature::IdsInAllTags) && kv::reordered::are_overlooked(&call.command) {
             self.log_write(copy, call, (Decision::Abort, Reply::Aborted, Vec::new(), None), env, out);
             return Ok(Attempt::Logged);
         }
@@ -284,7 +278,7 @@ impl Writes {
         let marks_steps = env.chain.charter().has(Feature::IdsInAllTags)
             && kv::reordered::has_steps_in_one_tag(&call.command);
         let packs_locks = env.chain.charter().has(Feature::PackedLocks)
-            && matches!(&call.command, Command::Across(step) if step.locks().next().is_some());
+            && matches!(&call.command, Command::Across(step) if matches!(step.ask, Ask::Lock(_)));
         let clock = kv::Clock { marks_steps, packs_locks, ..clock::now(copy, env) };
         let (bounds, mut effects) = (&copy.latest().span, out.spare.take());
         let (limits, mut records) =
@@ -305,7 +299,7 @@ impl Writes {
         }
         // Every copy remembers the values that a lock returns, and each checkpoint stores them.
         let reply_bytes = kv::reply_bytes(&reply);
-        if matches!(&reply, Reply::Across(told) if grants(told))
+        if matches!(&reply, Reply::Across(told) if matches!(**told, Told::Granted(_)))
             && reply_bytes > FULL_DISK_GRANT_BYTES
             && are_disks_full(copy, env)
             && (env.local.memory.replies + self.answers.bytes + reply_bytes) as u64
@@ -460,8 +454,7 @@ impl Writes {
     /// The same for a step of a transaction. Whoever waits for a lock that it frees can be logged right behind it.
     fn note_step(&mut self, copy: &State, step: &TagStep, effects: &[Effect], out: &mut Actions) {
         self.note_keys(copy, Some(kv::locks::named_keys(step).into_iter()));
-        let frees = step.finishes().next().is_some();
-        let freed = effects.iter().filter(|it| it.space == Space::Locks && frees);
+        let freed = effects.iter().filter(|it| it.space == Space::Locks && step.is_ending());
         out.unlocked.extend(freed.map(|it| it.key.clone()));
     }
 

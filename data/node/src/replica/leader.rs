@@ -1,7 +1,7 @@
 //! The jobs that a copy has only while it leads. They begin afresh in each term.
 
 use countersign_raft::{Environment, Index, Term};
-use countersign_types::command::{Command, Op, Route};
+use countersign_types::command::{Command, Op};
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::order::{Seat, Step};
 use countersign_types::snapshot::Phase;
@@ -156,11 +156,7 @@ impl Leader {
         self.opener.written_ms = env.now();
         // A restore brings only what its first cluster has taken, and cannot leave any of that out.
         let is_restore = matches!(call.command, Command::Restore(_));
-        let is_full = match &call.command {
-            Command::Across(step) => step.tags().any(|tag| self.splits.is_full(Route::At(tag), env)),
-            _ => self.splits.is_full(route, env),
-        };
-        let is_tag_full = is_full && changes_data && !is_restore;
+        let is_tag_full = self.splits.is_full(route, env) && changes_data && !is_restore;
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if let (Command::Snapshot(step), Attempt::Logged) = (&call.command, &attempt) {
             self.sweeper.note_step(copy);

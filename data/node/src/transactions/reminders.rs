@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use countersign_kv::locks::rows::{Subject, holder_in, own_key, subject};
 use countersign_types::command::{Command, Route};
 use countersign_types::disk::{DiskError, Space};
-use countersign_types::transaction::Name;
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
 use countersign_types::{Bytes, Millis, Peer, RangeId, Span};
 
@@ -50,8 +49,9 @@ impl Reminders {
     #[inline]
     pub fn note(&mut self, from: Peer, command: &Command, now_ms: Millis) {
         let Command::Across(step) = command else { return };
-        let names = step.locks().map(|(_, lock)| lock.name).chain(step.decisions().iter().map(|it| it.name));
-        for Name { driver, .. } in names.take(1) {
+        if let Some(driver) =
+            command.seniority().map(|it| it.1).or(step.decisions().first().map(|it| it.name.driver))
+        {
             self.owners.insert(driver, (from, now_ms));
         }
     }

@@ -13,7 +13,7 @@ pub fn is_lacking(command: &Command, executor: &Executor) -> bool {
     let Command::Across(step) = command else { return false };
     let (held, most) = (executor.services.store.lock_bytes(), executor.env.options.lock_bytes());
     match step.ask {
-        _ if step.locks().next().is_some() => held > most,
+        Ask::Lock(_) => held > most,
         Ask::Decide(_) | Ask::DecideEach(_) => held > 2 * most,
         _ => false,
     }

@@ -73,31 +73,23 @@ impl Waiting {
         !self.woken.is_empty()
     }
 
-    /// Sees each call before it runs, and says whether it must let an older command go first. Steps that share an entry cannot wait,
-    /// since that command may need one of them. So they are marked to be sent back.
+    /// Sees each call before it runs, and says whether it must let an older command go first.
     #[inline]
-    pub fn must_yield(&mut self, call: &mut Call, executor: &mut Executor) -> Result<bool, DiskError> {
+    pub fn must_yield(&mut self, call: &Call, executor: &mut Executor) -> Result<bool, DiskError> {
         let now_ms = executor.env.clock.steady_ms;
-        let Command::Across(step) = &call.command else {
+        let Some((since, _)) = call.command.seniority() else {
             if !self.reserved.is_empty() {
                 locks_of(&call.command).into_iter().for_each(|lock| self.end_reservation(lock));
             }
             return Ok(false);
         };
-        let ages = step.locks().map(|(_, lock)| lock.since).chain(call.command.seniority().map(|it| it.0));
-        if let Some(since) =
-            ages.max().filter(|&it| it > self.youngest.0 || now_ms >= self.youngest.1 + LOCK_WAIT_MS)
-        {
+        if since > self.youngest.0 || now_ms >= self.youngest.1 + LOCK_WAIT_MS {
             self.youngest = (since, now_ms);
         }
-        let mut is_behind = false;
-        for (tag, lock) in step.locks().filter(|_| !self.is_empty()) {
-            // Those in the queue may be waiting for the very lock that a repeat was granted before.
-            is_behind |= self.is_behind_older((tag, lock), call.place.as_deref().copied())
-                && !holds_any(tag, lock, &mut *executor.services.store)?;
-        }
-        call.must_part = is_behind && matches!(step.ask, Ask::Each(_));
-        Ok(is_behind && !call.must_part)
+        // Those in the queue may be waiting for the very lock that a repeat was granted before.
+        Ok(!self.is_empty()
+            && self.is_behind_older(call)
+            && !is_granted(&call.command, &mut *executor.services.store)?)
     }
 
     fn end_reservation(&mut self, lock: Bytes) {
@@ -106,19 +98,18 @@ impl Waiting {
         }
     }
 
-    /// Whether the step would take a lock that an older command waits for.
-    fn is_behind_older(
-        &self,
-        (tag, Lock { since, name, wants, .. }): (&Bytes, &Lock),
-        place: Option<Place>,
-    ) -> bool {
+    /// Whether the call would take a lock that an older command waits for.
+    fn is_behind_older(&self, call: &Call) -> bool {
+        let Command::Across(step) = &call.command else { return false };
+        let Ask::Lock(Lock { since, name, wants, .. }) = &step.ask else { return false };
+        let place = call.place.as_deref().copied();
         let place =
             place.unwrap_or(Place { since: *since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
         let is_awaited = |lock: &[u8]| {
             self.reserved.contains_key(lock)
                 || self.by_lock.get(lock).is_some_and(|places| places.first() < Some(&place))
         };
-        let tag = keys::span_of_group(tag);
+        let tag = keys::span_of_group(&step.tag);
         wants.iter().any(|want| is_awaited(&lock_key(want.space, &want.key)))
             || self.spans.range(..place).any(|(_, span)| span.overlaps(&tag))
     }
@@ -280,6 +271,12 @@ fn locks_of(command: &Command) -> Vec<Bytes> {
     let wants = wanted_by(command);
     let queued = wants.iter().filter(|it| (it.space, it.mode) != (Space::Once, Mode::Read));
     queued.map(|it| Bytes::from(&lock_key(it.space, &it.key)[..])).collect()
+}
+
+fn is_granted(command: &Command, store: &mut dyn Rows) -> Result<bool, DiskError> {
+    let Command::Across(step) = command else { return Ok(false) };
+    let Ask::Lock(lock) = &step.ask else { return Ok(false) };
+    holds_any(&step.tag, lock, store)
 }
 
 fn may_hold_locks(command: &Command) -> bool {

@@ -10,7 +10,6 @@ use countersign_types::moment::MAX_PATH;
 use countersign_types::order::Shape;
 use countersign_types::seal::{Key, Subject, Tag, disclaimed_spans};
 use countersign_types::sessions::Ticket;
-use countersign_types::transaction::Ask;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{ForgottenWrite, Job, Meaning, Summary};
 use countersign_types::wire::write::{InPlace, SealedWrite};
@@ -116,8 +115,6 @@ pub fn check(
             command
         }
         (Job::Abort(command), ..) if kv::reordered::are_overlooked(command) => command,
-        // Its router then sends its steps apart.
-        (Job::Abort(command @ Command::Across(step)), ..) if matches!(step.ask, Ask::Each(_)) => command,
         (Job::Purge(purge), ..) => {
             may_purge_as_sealed(work.sender, work.charter, oldest, env)?;
             made = Command::Purge { span: purge.span.clone() };

@@ -28,5 +28,5 @@ fn one_real_time_order_explains_every_run() {
     for (what, times) in &seen {
         assert!(*times >= runs / 1_000, "the runs seldom had {what}");
     }
-    assert_eq!(seen.len(), 19, "the runs never had something");
+    assert_eq!(seen.len(), 17, "the runs never had something");
 }

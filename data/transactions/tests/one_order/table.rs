@@ -16,15 +16,17 @@ pub struct Table(pub BTreeMap<(Space, Bytes), Bytes>);
 impl Table {
     /// Also returns the keys that the command has written.
     pub fn run(&mut self, command: &Command) -> (Reply, Vec<Bytes>) {
-        self.run_in(command, &Span::default(), false)
+        self.run_packing(command, false)
     }
 
-    /// The same in a range with these bounds.
-    pub fn run_in(&mut self, command: &Command, bounds: &Span, packs_locks: bool) -> (Reply, Vec<Bytes>) {
-        let mut effects = Vec::new();
+    /// The same, where locks may take one row.
+    pub fn run_packing(&mut self, command: &Command, packs_locks: bool) -> (Reply, Vec<Bytes>) {
+        let (everything, mut effects) = (Span::default(), Vec::new());
         let reply = match command.writes() {
-            true => kv::write(command, bounds, Clock { packs_locks, ..CLOCK }, self, &mut effects).unwrap(),
-            false => kv::read(command, bounds, usize::MAX, self).unwrap(),
+            true => {
+                kv::write(command, &everything, Clock { packs_locks, ..CLOCK }, self, &mut effects).unwrap()
+            }
+            false => kv::read(command, &everything, usize::MAX, self).unwrap(),
         };
         if let (Command::Purge { span }, Reply::Purged { .. }) = (command, &reply) {
             let purged = self.0.keys().filter(|(space, key)| *space == Space::Data && span.contains(key));

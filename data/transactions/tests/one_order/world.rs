@@ -189,19 +189,14 @@ impl<'a> World<'a> {
             }
             (0..self.drivers.len()).for_each(|driver| self.drive(driver, |_, _, _| {}));
             let mut waiting = std::mem::take(&mut self.requests);
-            let is_shared =
-                |it: &Command| matches!(it, Command::Across(step) if matches!(step.ask, Ask::Each(_)));
-            waiting.sort_by_key(|(_, command)| (is_shared(command), command.seniority()));
+            waiting.sort_by_key(|(_, command)| command.seniority());
             // No new lock passes an older transaction that waits for the same row.
             let mut awaited = Vec::new();
             waiting.retain(|(asker, command)| {
                 let rows = Vec::from_iter(locks::wanted_by(command).iter().map(|it| it.key.clone()));
-                let ask = if let Command::Across(step) = command { Some(&step.ask) } else { None };
-                let reply = match (ask, rows.iter().any(|row| awaited.contains(row))) {
-                    (Some(Ask::Lock(_)), true) => None,
-                    (Some(Ask::Each(_)), true) => Some(Reply::Aborted),
-                    _ => self.serve(command),
-                };
+                let is_lock = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Lock(_)));
+                let is_behind = is_lock && rows.iter().any(|row| awaited.contains(row));
+                let reply = if is_behind { None } else { self.serve(command) };
                 awaited.extend(rows.into_iter().filter(|_| reply.is_none() && command.seniority().is_some()));
                 reply.map(|reply| self.results.push((*asker, Ok(reply)))).is_none()
             });
@@ -309,11 +304,13 @@ impl<'a> World<'a> {
         let Some(at) = (0..self.requests.len()).choose(&mut self.random) else { return };
         let (asker, command) = self.requests.swap_remove(at);
         // Locks that an attempt leaves behind are seldom in the way, so a `Finish` fails more often.
-        let is_finish = matches!(&command, Command::Across(step) if step.finishes().next().is_some());
+        let is_finish = matches!(&command, Command::Across(step) if matches!(step.ask, Ask::Finish(_)));
         if self.random.random_ratio(if is_finish { 3 } else { 1 }, faults) {
             let is_known = self.random.random();
-            if let Command::Across(step) = &command {
-                self.unfinished.extend(step.finishes().map(|(_, finish)| finish.name));
+            if let Command::Across(step) = &command
+                && let Ask::Finish(finish) = &step.ask
+            {
+                self.unfinished.push(finish.name);
             }
             self.results.push((asker, Err(if is_known { Failure::Unavailable } else { Failure::Unknown })));
             self.requests
@@ -381,14 +378,7 @@ impl<'a> World<'a> {
             self.table.0.contains_key(&(Space::Locks, locks::rows::lock_key(Space::Data, key)[..].into()))
         };
         let joins = locks::wanted_by(command).iter().any(|it| is_shared(&it.mode) && is_held(&it.key));
-        let mut bounds = Span::default();
-        if let Some(Ask::Each(_)) = ask {
-            let tags = || TAGS.iter().zip(self.range_of);
-            let first = tags().position(|(_, it)| it == range).unwrap_or(0);
-            bounds.start = TAGS[first].into();
-            bounds.end = tags().skip(first).find(|(_, it)| *it != range).map(|(tag, _)| (*tag).into());
-        }
-        let (reply, written) = self.table.run_in(command, &bounds, self.random.random_ratio(3, 4));
+        let (reply, written) = self.table.run_packing(command, self.random.random_ratio(3, 4));
         if let Reply::Locked(_) = reply {
             self.note("a command that waits", true);
             return None;
@@ -409,10 +399,6 @@ impl<'a> World<'a> {
             "a read that takes locks",
             matches!(ask, Some(Ask::Decide(it)) if matches!(it.ops[..], [Op::GetMany { .. }])),
         );
-        if let (Some(Ask::Each(_)), Some(Told::Each(each))) = (ask, told) {
-            self.note("locks that share an entry", each.iter().any(|it| matches!(it, Told::Granted(_))));
-            self.note("a step that must go by itself", each.contains(&Told::Apart));
-        }
         self.note("a false hint", told == Some(&Told::Found(false)));
         self.written.extend(written.into_iter().map(|key| (key, self.time)));
         Some(reply)
@@ -446,7 +432,7 @@ impl<'a> World<'a> {
     fn give_hint(&mut self, driver: usize, hint: Hint, is_in_the_way: bool) {
         let awaits_lock = self.requests.iter().any(|request| {
             matches!(request, (Asker::Driver(asker, _), Command::Across(step))
-                if *asker == driver && step.locks().any(|(_, lock)| lock.name == hint.name))
+                if *asker == driver && matches!(&step.ask, Ask::Lock(lock) if lock.name == hint.name))
         });
         self.note(
             "a hint of what a driver's own attempt has left",

@@ -22,10 +22,6 @@ impl World<'_> {
                 Ask::Lock(lock) => Hint { name: lock.name, home: lock.home, tag: Some(step.tag) },
                 Ask::Finish(finish) => Hint { name: finish.name, home: finish.home, tag: Some(step.tag) },
                 Ask::Decide(decide) => Hint { name: decide.name, home: step.tag, tag: None },
-                Ask::Each(each) if let Some((tag, lock)) = each.locks.last().cloned() => {
-                    self.tally.add("steps that share an entry", 1);
-                    Hint { name: lock.name, home: lock.home, tag: Some(tag) }
-                }
                 _ => continue,
             };
             let [one, other] =

@@ -6,13 +6,13 @@ mod down_ranges;
 mod known_issues;
 mod locked_keys;
 mod overload;
+mod packed_locks;
 mod reads;
 mod rebuilds;
 mod recovery;
 mod reordered;
 mod replies;
 mod room;
-mod shared_entries;
 mod snapshots;
 mod together;
 
@@ -68,10 +68,7 @@ pub fn assert_balances(cluster: &mut Cluster, expected: [i64; 2]) {
 fn carries(sent: &Sent, is_such: impl Fn(&Ask) -> bool) -> bool {
     let Message::Client(ClientMessage::Writes { writes, .. }) = &sent.message else { return false };
     let is_sealed_step = |tags: &[u8], command| {
-        let Command::Across(step) = command else { return false };
-        let locks = step.locks().map(|(_, it)| Ask::Lock(it.clone()));
-        let mut parts = step.finishes().map(|(_, it)| Ask::Finish(it.clone())).chain(locks);
-        !tags.is_empty() && (is_such(&step.ask) || parts.any(|it| is_such(&it)))
+        !tags.is_empty() && matches!(command, Command::Across(step) if is_such(&step.ask))
     };
     writes.iter().any(|it| is_sealed_step(&it.write.tags, it.write.open().unwrap().command))
 }

@@ -52,14 +52,9 @@ struct Figures {
     refusals_p99_ms: Millis,
 }
 
-/// Locks and finishes count one each, even if they share an entry.
 fn writes_in(sent: &Sent) -> Option<isize> {
     let Message::Client(ClientMessage::Writes { writes, .. }) = &sent.message else { return None };
-    let steps = |command| match command {
-        Command::Across(step) => (step.locks().count() + step.finishes().count()).max(1) as isize,
-        _ => 1,
-    };
-    Some(writes.iter().map(|it| steps(it.write.open().unwrap().command)).sum())
+    Some(writes.iter().count() as isize)
 }
 
 impl Crowd {
