@@ -123,7 +123,7 @@
 - [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but starved I/O, and was taken out.
 - [A router serves its nodes between its clients](decisions/nodes-between-clients.md). Under mixed traffic it takes about 0.7 ms off the median write, and about 1 ms off the p99 of an ordinary moment. Stalls still set the p99 of a whole run, so no higher rate within 10 ms is shown.
 - [One packet in flight on a congested link](decisions/one-packet-in-flight.md). Nothing made a large cluster send fewer packets to a machine that could not carry them, so its queues grew for seconds. A link whose probe is late now uses Nagle's algorithm.
-- [One row of locks, shared entries, and batches that agree](decisions/one-row-of-locks.md). A payment's locks take one row in place of four, and batches no longer take cold keys for banks. The targets of twice and four times are missed.
+- [One row of locks, shared entries, and batches that agree](decisions/one-row-of-locks.md). A payment's locks take one row in place of four, and batches no longer take cold keys for banks. Shared entries were built and removed. The targets of twice and four times are missed.
 - [One scale, and partners that lapse](decisions/one-scale.md). A node reads two sizes, its partners and its cluster, in one place. Partners lapse, so that cells do not decay into all-to-all.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.

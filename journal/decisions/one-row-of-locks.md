@@ -1,6 +1,6 @@
 # One row of locks, shared entries, and batches that agree
 
-> **Speed and scale.** A payment's locks take one row in place of four, and batches no longer take cold keys for banks. The targets of twice and four times are missed.
+> **Speed and scale.** A payment's locks take one row in place of four, and batches no longer take cold keys for banks. Shared entries were built and removed. The targets of twice and four times are missed.
 
 ## The problem
 
@@ -23,7 +23,7 @@ No function had 5% of a node's time. So only fewer rows, entries or waits could 
 
 **One row.** A tag's first holder keeps up to 32 exclusive locks in one row. Shared locks and later holders have rows as before, so just the same keys are locked. A waiter still queues under the key that its lock's own row would have. The log's entry says whether a step may do this.
 
-**Shared entries.** The locks and finishes that one range gets in one turn go in one entry. It never waits, and a step that would is sent again by itself. If one of its locks would pass an older command, the leader aborts the entry, and followers allow that. At first they did not, and the range hung. Among 180,000 ranges this helps only the additions to a second busy account.
+**Shared entries,** which [were removed](#why-shared-entries-were-removed). The locks and finishes that one range gets in one turn go in one entry. It never waits, and a step that would is sent again by itself. If one of its locks would pass an older command, the leader aborts the entry, and followers allow that. At first they did not, and the range hung. Among 180,000 ranges this helps only the additions to a second busy account.
 
 **Counters that know their keys.** A trace of wide attempts showed records as their first locks, and customers with one payment as their homes. Heat was counted in 16,384 counters by hash. With 32 banks, one cold key in 500 shared a bank's counter, and a batch has thousands. So batches locked in different orders, and lost all their locks when they met. A single payment could lock its bank for the same reason. Each counter now names its key. Of several hot keys, the busiest is left to be locked first, and is not the home.
 
@@ -31,13 +31,13 @@ No function had 5% of a node's time. So only fewer rows, entries or waits could 
 
 ## Options, each by itself
 
-[A patch](one-row-of-locks.patch) has the switches. All of these had the old counters. Six nodes and a router had six cores of a quiet 32-vCPU guest, beside two other clusters. Cells give thousands a second in three runs of 2 s. No answer was wrong.
+[A patch](one-row-of-locks.patch) has the switches, for a build with shared entries. All of these had the old counters. Six nodes and a router had six cores of a quiet 32-vCPU guest, beside two other clusters. Cells give thousands a second in three runs of 2 s. No answer was wrong.
 
 | | One bank, 1,024 connections | 32 banks, skewed, 1,024 | The same, pipelined | Four legs, skewed, 1,024 | The same, pipelined |
 |---|---|---|---|---|---|
 | Neither | 18.3; 18.7; 22.1 | 16.4; 16.3; 15.8 | 8.5; 10.7; 11.4 | 5.5; 6.7; 5.9 | 4.7; 6.6; 7.2 |
-| One row | 23.5; 23.0; 21.9 | 18.7; 18.8; 17.9 | 10.8; 11.7; 10.8 | | 5.9; 6.0; 7.5 |
-| **And shared entries** | 24.1; 22.1; 21.1 | 17.6; 17.3; 19.6 | 11.0; 11.5; 11.9 | 7.0; 6.4; 7.3 | 6.4; 8.0; 6.4 |
+| **One row** | 23.5; 23.0; 21.9 | 18.7; 18.8; 17.9 | 10.8; 11.7; 10.8 | | 5.9; 6.0; 7.5 |
+| And shared entries | 24.1; 22.1; 21.1 | 17.6; 17.3; 19.6 | 11.0; 11.5; 11.9 | 7.0; 6.4; 7.3 | 6.4; 8.0; 6.4 |
 | And a finish waits for its range's next write | 23.6; 22.4; 22.7 | 16.2; 19.7; 19.4 | | | |
 | And a lock does too | 24.3; 22.1; 21.0 | 16.5; 19.1; 18.1 | | | |
 | Both, with hot locks always before cold ones | | | 8.7; 9.0; 8.5 | | 6.2; 6.5; 6.4 |
@@ -63,7 +63,7 @@ Each is one seed, and the scenario is chaotic.
 
 ## The result
 
-`99e6cc69` and this build ran in turns, on the same kind of guest, for 3 s a trial. The second also has the other changes since that release. No answer was wrong.
+`99e6cc69` and this build ran in turns, on the same kind of guest, for 3 s a trial. The second also has the other changes since that release. **It was timed with shared entries,** and not again without them. No answer was wrong.
 
 | Thousands a second | `99e6cc69` | Now | p99 before, ms | Now |
 |---|---|---|---|---|
@@ -81,7 +81,16 @@ Each is one seed, and the scenario is chaotic.
 
 Both builds refused some payments of 12,000 connections. Neither held a p99 of 10 ms at 8,000 a second beside the two other clusters. Two legs in pipelines are still 10 to 19% slower than at `99e6cc69`, and the first table points to the line for jams. The lone client's loss was not traced. The new counters were not timed by themselves.
 
-**A price that is not explained.** In the simulated overload over 160 ms links, 4,453 were served of a peak of 5,400, where 5,616 were before. I guessed that finishes which wait for the turn's end gave their room to new commands. They now keep it, and that changed nothing. Beside a starved node, the slowest 1% of refusals went from 0.9 s to 3.5.
+## Why shared entries were removed
+
+They gained within the noise, and two simulated scenarios of overload were worse with them. [A patch](one-row-of-locks-shared-entries.patch) puts them back, with their tests.
+
+| One seed each | Before this page's changes | With shared entries | Without them |
+|---|---|---|---|
+| Served in overload over 160 ms links, of a peak of 5,400 | 5,616 | 4,453 | 5,671 |
+| p99 of refusals beside a starved node, s | 0.9 | 3.5 | 0.9 |
+
+The last column keeps the one row and the new counters, and has the other changes made meanwhile. How shared entries did that harm was not traced. I guessed that finishes which wait for the turn's end gave their room to new commands. Letting them keep it changed nothing.
 
 ## What stands in the way
 
