@@ -30,7 +30,7 @@ So one desk carries 600,000 a second once nodes send 32 in a message, or about 2
 
 ## The tail
 
-`tests/bugs/deposits-double-the-tail.py` runs six nodes on six cores. Each cell has three runs' write p99 in ms. The first run's were all 7 ms or more, also with all well, for a reason that was not traced.
+`tests/bugs/measure_deposits.py` runs six nodes on six cores. Each cell has three runs' write p99 in ms. The first run's were all 7 ms or more, also with all well, for a reason that was not traced.
 
 | Syncs, and writes a second | All well | A rack out | An approver down too | And another's syncs take 20 ms |
 |---|---|---|---|---|

@@ -186,10 +186,9 @@ fn no_write_is_lost_with_a_disk_that_has_a_proof_beside_a_leader_that_died_befor
 #[test]
 #[should_panic(expected = "a repair took a second stream")]
 fn known_issue_no_stream_is_thrown_away_in_a_calm() {
-    let shows_it =
-        |seed| run(seed, Mode::Proofs, None).is_ok_and(|it| it.count("streams thrown away in a calm") > 0);
     // Few seeds do, and which they are changes with any timing.
-    assert!(!(0..200).into_par_iter().any(shows_it), "a repair took a second stream");
+    let total = run_all(Mode::Proofs, 0..200);
+    assert_eq!(total.count("streams thrown away in a calm"), 0, "a repair took a second stream");
 }
 
 #[test]

@@ -53,6 +53,9 @@ pub enum Feature {
 
     /// The manifests of the feed's archive name the feeders' keys that have ended.
     EndedFeederKeys,
+
+    /// A heartbeat's silences count from before the first probe, which approvers of the release before do not allow for.
+    SilencesBeforeProbes,
 }
 
 impl RulesVersion {

@@ -9,7 +9,7 @@ use countersign_types::rate::Bucket;
 use countersign_types::wire::health::{
     DiskMark, Fitness, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, Lease, Listing, NodeStats, Word,
 };
-use countersign_types::{Millis, Outbox, Peer, ProcessId, Quorums, Role, Signed};
+use countersign_types::{Feature, Millis, Outbox, Peer, ProcessId, Quorums, Role, Signed};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -370,6 +370,9 @@ impl Heartbeats {
         let mut cut_off = env.local.isolation.nodes.clone();
         cut_off.retain(|&node| env.peers.is_long_cut_off(node, now) && !is_blind);
         env.peers.has_changed |= std::mem::replace(&mut self.long_cut_off, cut_off.clone()) != cut_off;
+        // UNTIL-SIGNED: an approver of the release before takes all of a silence for time in which the node was probed.
+        let silence =
+            if charter.has(Feature::SilencesBeforeProbes) { Peers::unheard_for } else { Peers::silent_for };
         for approver in charter.with_role(Role::Approver) {
             let suspects = self.suspects.of(approver);
             let heartbeat = Heartbeat {
@@ -377,7 +380,7 @@ impl Heartbeats {
                 head: env.chain.head(),
                 healthy: env.is_sound(),
                 mark: mark.clone(),
-                silences: suspects.iter().map(|&node| (node, env.peers.unheard_for(node, now))).collect(),
+                silences: suspects.iter().map(|&node| (node, silence(&env.peers, node, now))).collect(),
                 cut_off: cut_off.clone(),
                 stats: stats.clone(),
             };

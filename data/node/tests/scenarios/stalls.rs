@@ -3,12 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use countersign_types::Message;
 use countersign_types::command::Write;
 use countersign_types::order::Step;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Message, RulesVersion};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes};
 
@@ -203,4 +203,27 @@ fn a_learner_keeps_two_slow_pieces_on_their_way_and_takes_them_in_any_order() {
     cluster.heal();
     cluster.run_until("it was a voter", |cluster| cluster.voters().contains(&spare));
     cluster.settle();
+}
+
+// UNTIL-SIGNED: the whole test.
+#[test]
+fn a_silence_counts_from_before_the_first_probe_only_once_the_upgrade_is_signed() {
+    let [unsigned_ms, signed_ms] = [RulesVersion::V6, RulesVersion::NEWEST].map(|rules| {
+        let mut cluster = Cluster::under(rules, 3, 1);
+        cluster.run(5_000);
+        let (lost, longest_ms) = (cluster.voters()[2], Rc::new(RefCell::new(0)));
+        cluster.crash(lost);
+        let seen = longest_ms.clone();
+        cluster.lose(move |sent| {
+            if let Message::Health(HealthMessage::Heartbeat(beat)) = &sent.message {
+                for &(_, silence_ms) in &beat.silences {
+                    seen.replace_with(|it| silence_ms.max(*it));
+                }
+            }
+            false
+        });
+        cluster.run(DEAD_AFTER_MS);
+        longest_ms.take()
+    });
+    assert!(0 < unsigned_ms && unsigned_ms < signed_ms, "{unsigned_ms} ms unsigned, {signed_ms} ms signed");
 }

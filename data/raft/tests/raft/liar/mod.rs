@@ -249,6 +249,12 @@ fn a_voter_that_was_removed_while_it_was_out_gives_no_old_value() {
     }
 }
 
+#[test]
+#[should_panic(expected = "would give an old value")]
+fn known_issue_nor_does_it_once_nodes_have_stopped_listing_it() {
+    outcome(Cast::Move, UNLISTED_SEEDS + 284_467_876_071, &range::plan(284_467_876_071), false).unwrap();
+}
+
 /// The liar is the learner. A voter that was left out overrules an entry before it has collected the deposit for it.
 #[test]
 #[should_panic(expected = "backs another history")]

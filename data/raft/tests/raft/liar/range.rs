@@ -183,6 +183,7 @@ pub struct Range {
     is_eager: bool,
     empties: bool,
     is_strict: bool,
+    lists_parted: bool,
     is_traced: bool,
 }
 
@@ -223,9 +224,11 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     let [is_strict, empties, is_vouched, is_lazy] =
         [STRICT_SEEDS, EMPTIED_SEEDS, VOUCHED_SEEDS, LAZY_SEEDS].map(|it| seed & it != 0);
+    let lists_parted = seed & UNLISTED_SEEDS == 0;
     let (is_eager, seed) = (seed & EAGER_SEEDS != 0, seed % STRICT_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
     (range.empties, range.is_strict, range.is_eager) = (empties, is_strict, is_eager);
+    range.lists_parted = lists_parted;
     range
         .copies
         .iter_mut()
@@ -304,6 +307,7 @@ impl Range {
             is_eager: false,
             empties: false,
             is_strict: false,
+            lists_parted: true,
             is_traced: false,
         };
         // All have just started, and must meet before any counts as sound.
@@ -684,8 +688,8 @@ impl Range {
         let is_covered = |it: &Copy| {
             // For 10 s a node also lists a peer for which it keeps a deposit that its copy no longer accounts for.
             let deposit = it.view.notebook.get(&(me, Bond::Claim)).filter(|_| it.member.raft.me().node != me);
-            let is_parted =
-                deposit.is_some_and(|kept| it.member.raft.is_done_with(me, Bond::Claim, kept).is_none());
+            let is_parted = self.lists_parted
+                && deposit.is_some_and(|kept| it.member.raft.is_done_with(me, Bond::Claim, kept).is_none());
             let is_listed = it.view.is_out(me) || it.member.raft.untold().any(|it| it == me) || is_parted;
             let node = it.member.raft.me().node;
             !is_listed || (view.is_out(node) && view.granted.contains(&node))
@@ -822,3 +826,5 @@ pub const VOUCHED_SEEDS: u64 = 16 << 32;
 pub const LAZY_SEEDS: u64 = 32 << 32;
 /// With this added, a deposit whose entries are on its node's disk leaves before that has synced its record of the deposit.
 pub const EAGER_SEEDS: u64 = 64 << 32;
+/// With this added, the 10 s are over for which a node lists a voter that was removed while it was out.
+pub const UNLISTED_SEEDS: u64 = 128 << 32;

@@ -2,6 +2,8 @@
 
 With another approver's disk slow too, a write waits for one of its syncs at most. Every sync takes SYNC_MS more than it would
 in memory, and the slow ones 20 ms. It needs eight quiet cores.
+
+This measures a known issue: some runs miss the promise, as journal/decisions/deposits-at-size.md shows. So run.py leaves it out.
 """
 
 import os
