@@ -21,6 +21,8 @@ Json = dict[str, Any]
 PROBE_PORT, BARRIER_PORT, PROBES_A_SECOND = 10_000, 10_001, 50
 # Whether it is an echo, when it was sent, and the machine that it comes from.
 PROBE = struct.Struct("?dH")
+# How the names of threads begin that are recorded one by one.
+LOOPS = ("approver", "clients", "forwarder")
 # Times are counted in steps of this ratio.
 STEP = 1.05
 
@@ -99,12 +101,13 @@ def counters() -> dict[tuple[str, ...], int]:
             continue
         if name in ("countersign", "generator"):
             name = "".join(read(f"/proc/{pid}/cmdline").split("\0")[1:2])
-        threads = Path("/proc", pid, "task").glob("*") if name == "approver" else ()
-        loops = [it.name for it in threads if it.name != pid and read(it / "comm") == "approver\n"]
-        for thread in (pid, *loops) if name in ("node", "approver") else ():
+        threads = Path("/proc", pid, "task").glob("*") if name in ("approver", "router") else ()
+        named = ((it.name, read(it / "comm").strip()) for it in threads)
+        loops = {thread: loop for thread, comm in named for loop in LOOPS if comm.startswith(loop)}
+        for thread, loop in (loops | ({pid: name} if name in ("node", "approver") else {})).items():
             times = read(f"/proc/{pid}/task/{thread}/schedstat").split()
             for group, ns in zip(("run_ms", "wait_ms"), times, strict=False):
-                found[group, f"{name}.{thread}"] = int(ns) // 10**6
+                found[group, f"{loop}.{thread}"] = int(ns) // 10**6
         name = "kernel" if fields[1] == "2" else name or "ending"
         found["user", name, pid], found["system", name, pid] = int(fields[11]), int(fields[12])
     return found

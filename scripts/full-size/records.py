@@ -108,12 +108,15 @@ class Records:
         """How much of the time the role's loops ran, and waited for a core."""
         usages = [self.usage([machine], span) for machine in machines]
         if role == "router":
-            return f"routers take {spread((cores(it, role) for it in usages), 2)} cores"
+            threads = (self.loops(machines, loop, span) for loop in ("clients", "forwarder"))
+            return "; ".join(
+                (f"routers take {spread((cores(it, role) for it in usages), 2)} cores", *threads)
+            )
         ran, waited = (
             spread((n for it in usages for (kind, key), n in it.items() if kind == group and role in key), 2)
             for group in ("run_ms", "wait_ms")
         )
-        return f"{role}s' loops run {ran}, and wait for a core {waited}"
+        return f"{role} loops run {ran}, and wait for a core {waited}"
 
     def describe(self, machine: int, span: Span) -> str:
         it, speeds = self.usage([machine], span), {each["m"]: each["seconds"] for each in self.all["speed"]}
