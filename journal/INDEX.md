@@ -267,6 +267,7 @@
 
 - [1,000 nodes and a million ranges](measurements/1000-nodes.md). The cluster started, repaired a lost rack, and lost no write. It missed every target: about one request in 1,000 failed at a twelfth of the intended load, and no snapshot was made.
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
+- [450 nodes, forwarded](measurements/450-nodes-forwarded.md). What forwarders and a router's threads gain at full size.
 - [450 nodes in cells](measurements/450-nodes-in-cells.md). Cells tripled the peak, and a rack's loss failed 738 requests and was repaired in 22 s. The routers' links now set the latency.
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
