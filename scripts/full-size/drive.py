@@ -86,7 +86,7 @@ class Steps(Machine):
         shutil.rmtree(self.data, ignore_errors=True)
         with tarfile.open(self.kit / build / "bed.tgz") as pack:
             pack.extractall(self.data, filter="tar")
-        self.state |= {"build": build, "threads": 1}
+        self.state |= {"build": build, "threads": 0}
         began = self.meet(30)[0]
         self.start_product("node", "router")
         # Approvers that start first would declare the slowest nodes dead.
@@ -99,13 +99,20 @@ class Steps(Machine):
         self.say(build, f"up in {self.meet(40)[0] - began:.0f} s")
 
     def threads(self, count: str) -> None:
-        """COUNT. Starts the routers again with so many threads."""
+        """COUNT. Starts the routers again with so many threads, or with their default for 0."""
         self.meet()
         self.end("product.router", signal.SIGTERM)
         self.state["threads"] = int(count)
         self.start_product("router")
         self.await_router()
         self.meet(30)
+
+    def env(self, *settings: str) -> None:
+        """NAME=VALUE... Sets the environment of what this command starts later. No value unsets one."""
+        for name, _, value in (setting.partition("=") for setting in settings):
+            os.environ.pop(name, None)
+            os.environ.update({name: value} if value else {})
+        self.say(*settings)
 
     def fill(self) -> None:
         """Writes every key."""

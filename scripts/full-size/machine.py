@@ -22,7 +22,7 @@ ROLES = {"n": "node", "a": "approver", "c": "coordinator", "router": "router"}
 ROUTER_PORT = 6380
 INFO = re.compile(
     r"^(commands_routed|attempts|reads_asked_again|reads_through_log|redirects|timeouts|failed_\w+|nodes_lost"
-    r"|total_error_replies|errorstat_\w+):(?:count=)?(\d+)",
+    r"|total_error_replies|messages_forwarded|forwarders_left|errorstat_\w+):(?:count=)?(\d+)",
     re.MULTILINE,
 )
 STATUS = ("ranges", "under_replicated", "without_majority", "moves_open", "moves_done")
@@ -68,7 +68,7 @@ class Machine:
         self.data, self.bed = work / "live", work / "live/bed"
         self.local = self.it.name(me) if self.it.is_rehearsal else "127.0.0.1"
         work.mkdir(parents=True, exist_ok=True)
-        self.state: Json = json.loads(read(work / "state") or '{"pids": {}, "build": "", "threads": 1}')
+        self.state: Json = json.loads(read(work / "state") or '{"pids": {}, "build": "", "threads": 0}')
 
     @property
     def program(self) -> Path:
@@ -137,7 +137,8 @@ class Machine:
             flags = {"key": self.bed / f"keys/{name}.key", "charter": self.bed / "charter", "data-dir": own}
             words = [f"--{flag}={value}" for flag, value in flags.items()] + [f"--log-file={own}.log"]
             if role == "router":
-                words += [f"--users={self.bed / 'users.toml'}", f"--threads={self.state['threads']}"]
+                words += [f"--users={self.bed / 'users.toml'}"]
+                words += [f"--threads={self.state['threads']}"] if self.state["threads"] else []
                 words += [f"--listen={self.local}:{ROUTER_PORT}"]
                 if "forward_listen" in process:
                     words += [f"--forward-listen={process['forward_listen']}"]

@@ -38,6 +38,7 @@ def trials(run: Records) -> None:
         }
         used["all"] = sum(it["cpu", place] for place in BUSY)
         print("    us:", ", ".join(f"{what} {count * 1e6 / rate:.0f}" for what, count in used.items()))
+        print("    routers:", dict(add(each["counts"] for each in run.named("routed", name))))
         for role, machines in {"node": run.it.node_machines, "router": run.it.router_machines}.items():
             print(f"    {run.loops(machines, role, span)}; bare {run.bare(machines, span)}")
             print(f"        {run.shares(machines, span)}")
