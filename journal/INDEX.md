@@ -138,6 +138,7 @@
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
 - [Stream, stage, and then verify](decisions/staged-and-streamed.md). A ledger is copied three times as fast, for under two fifths of the CPU. Clients' p99 stays within twice the usual only while cores are to spare.
 - [The stalls under payments were the generator's](decisions/stalls-under-payments.md). `bench` began its schedule before its 2,000 connections had logged in, and a busy router took seconds to work that backlog off. It now connects first. Processes also enlarge their table of descriptors at their start.
+- [Starved, stuttering and slow-disked nodes](decisions/starved-nodes.md). A starved node beside a lost rack stopped their ranges for as long as the load lasted. In the simulator it now fails no request. **Not met:** 2 s for the slowest, a node with a twentieth of a core, and no failure beside a slow disk.
 - [A new copy's image is streamed](decisions/streamed-images.md). Reversed, and later built anew. One voter sends each piece and another its hash, so each reads the range once. The targets for CPU and for clients' latency are missed.
 - [The cost of an operation on a node](decisions/the-cost-of-an-operation.md). Sorted arrays, inline keys, and why the node is not three times as fast.
 - [The dial](decisions/the-dial.md). Windows follow a change of cells at once, and ranges follow by seed, a step at a time. That paces every such change, and the way back. A move gives liars one more draw.

@@ -61,7 +61,7 @@ An independent reader compared each with the check that it replaced, and found t
 
 ## An open fault
 
-After every process has been stopped for 5 s, the first requests are refused at once: 64 in one run, and 72 in another, where those we timed took under 4 ms. They had 4 s to wait for a range that was about to serve. Nothing is lost, since a refused request took no effect. The cause has not been traced. To see it, send SIGSTOP to the rolling restart's test and all its processes, and SIGCONT 5 s later. A machine that stands still so long can therefore fail that test.
+After every process has been stopped for 5 s, the first requests are refused at once: 64 in one run, and 72 in another, where those we timed took under 4 ms. They had 4 s to wait for a range that was about to serve. Nothing is lost, since a refused request took no effect. [The cause](starved-nodes.md#a-freeze-of-the-whole-cluster) was traced later. To see it, send SIGSTOP to the rolling restart's test and all its processes, and SIGCONT 5 s later. A machine that stands still so long can therefore fail that test.
 
 ## What is left
 

@@ -13,7 +13,9 @@ from kit_load import SERVERS, Lab, Load
 
 isolate()
 RATE, LOSS, END = 800, 15, 75
-POSTINGS = f"--workload postings --reads 50 --distribution uniform --connections 4000 --rate {RATE} --one-by-one"
+POSTINGS = (
+    f"--workload postings --reads 50 --distribution uniform --connections 4000 --rate {RATE} --one-by-one"
+)
 
 with Lab(nodes=6, racks=6, dead_after="20s") as c:
     slow = c.scratch / "slow"

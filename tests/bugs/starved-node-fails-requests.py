@@ -21,7 +21,13 @@ with Lab(parts=500, nodes=9, racks=9, dead_after="10s") as c:
         load.wait_until(49)
         left = c.ask("status")["nodes"][0]["copies"]
         load.end()
-    phases = {"before": (0, 4), "it begins": (4, 8), "starved": (8, 14), "the loss": (14, 24), "repair": (24, 50)}
+    phases = {
+        "before": (0, 4),
+        "it begins": (4, 8),
+        "starved": (8, 14),
+        "the loss": (14, 24),
+        "repair": (24, 50),
+    }
     for name, (start, end) in phases.items():
         print(f"{name:10}", load.figures(start, end))
     whole = load.figures(4)
