@@ -135,7 +135,8 @@ fn empty_a_liar_that_has_forked() -> (Cluster, ProcessId) {
     cluster.start(forked);
     // This has the honest program tell that lie.
     forge(&mut cluster, [forked, liar], FIRST, last.term, far_claim(after));
-    cluster.run(500);
+    cluster.run(200);
+    assert_eq!(cluster.copy(forked, FIRST).unwrap().imaged_at, 0, "an image has already ended the fork");
     cluster.crash(liar);
     cluster.disk(liar).wipe();
     cluster.start(liar);
