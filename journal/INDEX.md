@@ -275,6 +275,7 @@
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.
 - [Independent checks of cells, admission, streams and the live upgrade](measurements/checking-cells-and-the-gate.md). Three checks by models that had written none of it. They found two faults in new fixes, a dozen tests that had become looser, and no lost write in the records.
 - [Checking encryption at rest, and the fixes that came with it](measurements/checking-encryption-and-the-fixes.md). Encryption held under kills, full disks and bad key files, with three gaps. Two of the fixes had holes, and two changed tests were looser.
+- [Checking forwarders and the dial](measurements/checking-forwarders-and-the-dial.md). A reading of the changed tests, a record under faults, and what the first whole run of the tests found.
 - [Checking gathered payments under faults](measurements/checking-gathered-payments.md). Eleven runs of `0dae5f2e`, with 171,561 payments, 272 faults and six drills, showed no loss, wrong answer or crash. The machine was so crowded that they say little about service. An `MGET` of 400 busy accounts nearly always ran out of time.
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.

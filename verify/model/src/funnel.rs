@@ -194,12 +194,16 @@ mod tests {
     use super::*;
 
     fn month(rules: u32, pick: Pick, cases: &[Case]) -> Vec<Run> {
+        months(1, rules, pick, cases)
+    }
+
+    fn months(seeds: u64, rules: u32, pick: Pick, cases: &[Case]) -> Vec<Run> {
         let plan = Plan {
             days: 16,
             owned: vec![8],
             pick,
             cases: cases.into(),
-            seeds: 1,
+            seeds,
             merge_one_in: None,
             stops_nodes: false,
             migrate_on: None,
@@ -228,6 +232,13 @@ mod tests {
         let [honest, lying] = &month(7, Pick::Random, &[Case::Honest, Case::Lying])[..] else { panic!() };
         assert_eq!((honest.warned_ms, honest.paired_ms, lying.warned_ms.is_some()), (None, None, true));
         assert!(lying.at_peak() > 1.1 * honest.at_peak() && lying.at_peak() < 1.72, "{:?}", lying.daily);
+    }
+
+    #[test]
+    #[should_panic(expected = "times chance")]
+    fn known_issue_they_gain_as_little_in_nine_more_seeds() {
+        let peaks = Vec::from_iter(months(10, 7, Pick::Random, &[Case::Lying]).iter().map(Run::at_peak));
+        assert!(peaks.iter().all(|&peak| peak < 1.72), "{peaks:.2?} times chance");
     }
 
     fn runs(size: Size, days: u32, migrate_on: Option<u32>, case: Case) -> Run {

@@ -85,6 +85,8 @@ impl Size {
     fn genesis(self) -> Genesis {
         let mut genesis = genesis(self.nodes, self.racks, self.ranges);
         (genesis.seed, genesis.charter.rules) = (Hash::of("model", &self.seed), RulesVersion(self.rules));
+        // Draws depend on the charter's hash, and the published figures were made at this rate.
+        genesis.charter.limits.repair_bytes_per_s = 200 << 20;
         give_sites(&mut genesis.charter, self.sites.into());
         if genesis.charter.has(Feature::SeventhSettings) {
             genesis.charter.seventh.cells.pace = self.pace;

@@ -71,7 +71,12 @@ fn history(mut log: Testbed) -> Hash {
 }
 
 fn histories(rules: RulesVersion) -> [String; 3] {
-    [(24, 8), (9, 3), (6, 2)].map(|(nodes, racks)| format!("{:?}", history(under(rules, nodes, racks, 100))))
+    [(24, 8), (9, 3), (6, 2)].map(|(nodes, racks)| {
+        let mut genesis = genesis(nodes, racks, 100);
+        // The hashes cover the charter, which had this rate when they were made.
+        (genesis.charter.rules, genesis.charter.limits.repair_bytes_per_s) = (rules, 200 << 20);
+        format!("{:?}", history(Testbed::from_genesis(&genesis)))
+    })
 }
 
 /// These hashes were made by release 0.2.0.
