@@ -12,7 +12,7 @@ Eight changes were made side by side, and each author ran only the tests nearest
 | Four hashes of released rules, and two tests of the attacker | The default rate of repair rose. It is part of the charter, whose hash draws every window | Both fixtures name the old rate. The tests are unchanged |
 | Two scenarios of an emptied liar | A fix now heals their fork in 320 ms, and they waited 500 | They wait 200, and assert that the fork is there |
 | A node that stands still for a tenth of the time was expected not to be slow | The threshold fell to a tenth on purpose | The test has 9% and 10% |
-| Decoding envelopes took 2 bytes over their limit | The buffer's header | The limit names it |
+| Decoding envelopes took 2 bytes over their limit | The buffer's header | The test allows 8 bytes for it, beside 21 MiB |
 
 **The attacker's test in cells passes by its seed.** With the other hash it gave 1.81 times chance, against a bound of 1.72. Ten seeds of that cluster, with 8 liars among 60 nodes for 16 days, gave 1.81, 2.56, 3.09, 1.88, 1.50, 1.53, 2.09, 2.46, 1.87 and 1.91. An honest coordinator gave 0.80 to 1.07. Chance is only 93 to 182 ranges there, and the manual's 1.72 is for 450 nodes. Ten seeds are now a test that is expected to fail.
 The test of merges is as near its edge: 16 seeds gave 2.26 to 2.97, and its bound is a mean of 2.6.

@@ -96,8 +96,8 @@ fn no_message_swells_beyond_the_limit_of_its_kind() {
         let mut refusal = None;
         let peak = peak_bytes(|| refusal = black_box(admitted.decode(&bytes)).err());
         println!("{kind:?}: {} KiB, {refusal:?}", peak >> 10);
-        // A list that grows may have twice the room that it uses, and is copied meanwhile.
-        let allowed = (kind.max_bytes() + 3 * kind.max_memory_bytes()) as u64;
+        // A list that grows may have twice the room that it uses, and is copied meanwhile. A buffer has a header.
+        let allowed = (kind.max_bytes() + 3 * kind.max_memory_bytes() + size_of::<usize>()) as u64;
         assert!(peak <= allowed, "a {kind:?} takes {peak} bytes: {:?}", bomb.0);
         swelling_kinds += usize::from(refusal == Some(Breach::Undecodable(kind, DecodeError::Swollen)));
     }

@@ -49,8 +49,8 @@ const BLOCK: Size = Size { bytes: 1152 << 10, memory_bytes: 256 << 10 };
 const LONG: Size = Size { bytes: 4224 << 10, memory_bytes: 8 << 20 };
 /// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
 const BATCH: Size = Size { bytes: 20 << 20, memory_bytes: 0 };
-/// Envelopes, which end in one with a full batch. Decoding adds only the header of their buffer.
-const ENVELOPES: Size = Size { bytes: BATCH.bytes + (1 << 20), memory_bytes: 8 };
+/// Envelopes, which end in one with a full batch.
+const ENVELOPES: Size = Size { bytes: BATCH.bytes + (1 << 20), ..BATCH };
 /// A page of the feed, which ends in the largest entry's records, with a list of the node's ranges. Its last key is decoded at once.
 const PAGE: Size = Size { bytes: MAX_MESSAGE_BYTES, ..SMALL };
 /// The largest settlement.
