@@ -417,6 +417,7 @@
 - [Two checks of the simulator failed a correct cluster](bugs/checks/isolation-beside-a-slow-disk.md)
 - [One gap turned off a seed's checks of the feed](bugs/checks/one-gap-blinds-feed-checks.md)
 - [The drill `redirect` blamed a router for asking a new copy](bugs/checks/redirect-to-a-new-copy.md)
+- [The feed's check took a ruling on a lock for a second write](bugs/checks/ruled-lock-passes-for-a-second-write.md)
 - [Tests on real processes that raced their own set-up](bugs/checks/tests-that-raced.md)
 
 ## Bugs: clients

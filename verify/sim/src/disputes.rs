@@ -1,7 +1,7 @@
 //! The operator settles the rows that are in dispute, some time after they come to be.
 
 use countersign_types::Role;
-use countersign_types::dispute::{Inquiry, MAX_DISPUTES, Settlement};
+use countersign_types::dispute::{Dispute, Inquiry, MAX_DISPUTES, Settlement};
 use countersign_types::wire::client::ClientMessage;
 use rand::RngExt;
 
@@ -24,9 +24,10 @@ impl World<'_> {
         }
         self.operator.largest_settlement = self.operator.largest_settlement.max(rulings.len());
         self.tally.add("settlements of over 100 rows", (rulings.len() > 100).into());
-        self.archive
-            .rulings
-            .extend(rulings.iter().map(|(it, value)| (it.row.space, it.row.key.clone(), value.clone())));
+        for (Dispute { row, .. }, value) in &rulings {
+            self.archive.rulings.push((row.space, row.key.clone(), value.clone()));
+            self.archive.checks.note_ruling(row.space, &row.key, value.as_deref());
+        }
         let settlement = Settlement { charter: self.log.map.charter().number, rulings };
         self.note("operator: settlement", format_args!("{settlement:?}"));
         let (from, settlement) =

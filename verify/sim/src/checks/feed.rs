@@ -16,11 +16,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_kv::locks::Given;
+use countersign_kv::locks::rows::{Subject, holder_in, subject};
 use countersign_kv::{self as kv, Clock, once};
 use countersign_types::command::{Command, Effect, Fault, Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::feed::{Beat, Change, Gap, GapReason, Record};
 use countersign_types::snapshot::{Manage, Owner, SnapshotId};
+use countersign_types::transaction::Mode;
 use countersign_types::{Bytes, Failure, Peer, Span, keys};
 
 use crate::workload::number;
@@ -29,6 +31,7 @@ use crate::{Micros, Verdict};
 
 type Row = (Space, Bytes);
 type Rows = BTreeMap<Row, Bytes>;
+type Ruling = (Space, Bytes, Option<Bytes>);
 
 /// What shows that a record is of one command: a register with its unique value, or an id's row with no value.
 type Name = (Bytes, Bytes);
@@ -69,6 +72,8 @@ pub struct Feed {
     rows: Rows,
     /// Each with the last beat that may lack a change to it.
     unsure: BTreeMap<Row, Beat>,
+    /// The rows beneath locks that operators have ruled on. Each ruling lets the feed state one once more, as it is freed.
+    restatable: Vec<Row>,
     /// What each snapshot should hold, and what clients have read in it.
     marked: BTreeMap<SnapshotId, Vec<(Span, Rows, BTreeSet<Row>)>>,
     read: Vec<(SnapshotId, Bytes, Bytes)>,
@@ -198,6 +203,44 @@ impl Feed {
         self.fixed_at.insert(beat, now);
         (self.events, self.cuts) = (self.events + 1, self.cuts + 1);
         self.fixed.insert(self.events, beat);
+    }
+
+    pub fn note_ruling(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
+        match subject(key).filter(|_| space == Space::Locks) {
+            Some(Subject::Lock(space, key)) => self.restatable.push((space, key)),
+            Some(Subject::Packed(_)) if let Some((.., holder)) = value.and_then(|it| holder_in(key, it)) => {
+                let written = holder.locks.into_iter().filter(|(.., mode)| *mode == Mode::Write);
+                self.restatable.extend(written.map(|(space, key, _)| (space, key)))
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the record holds only what these `rulings` explain. It then uses up those on its rows' locks.
+    fn take_rulings(&mut self, record: &Record, rulings: &[Ruling]) -> bool {
+        let is_theirs = record.changes.iter().all(|change| self.is_ruling(change, rulings));
+        for (row, _) in record.changes.iter().filter(|_| is_theirs).filter_map(stated) {
+            if let Some(at) = self.restatable.iter().position(|it| *it == row) {
+                self.restatable.swap_remove(at);
+            }
+        }
+        is_theirs
+    }
+
+    /// Whether operators have signed this value for a disputed row. If that was locked, or they have ruled on its lock, its
+    /// record comes when it is freed, with what its holders have made of it.
+    fn is_ruling(&self, change: &Change, rulings: &[Ruling]) -> bool {
+        let Some((row, value)) = stated(change) else { return false };
+        if rulings.contains(&(row.0, row.1.clone(), value.clone())) {
+            return true;
+        }
+        let mut given = Rows::new();
+        put(row.clone(), value, &mut given);
+        let is_ruled = rulings.iter().any(|(space, key, _)| (space, key) == (&row.0, &row.1));
+        (is_ruled || self.restatable.contains(&row))
+            && given.get(&row) == self.rows.get(&row)
+            && !row.1.ends_with(b"register")
+            && !row.1.ends_with(b"counter")
     }
 
     fn apply(&mut self, beat: Beat, change: &Change) -> Verdict {
@@ -363,7 +406,8 @@ impl World<'_> {
             // Operators sign the values that a command has left, so its record may look like theirs.
             let sent = named_by(record).and_then(|name| self.archive.checks.sent.get(&name));
             let is_awaited = sent.is_some_and(|it| it.recorded.is_none() && !it.may_be_lost);
-            let checked = match !is_awaited && record.changes.iter().all(|change| self.is_ruling(change)) {
+            let is_ruling = !is_awaited && self.archive.checks.take_rulings(record, &self.archive.rulings);
+            let checked = match is_ruling {
                 true => record.changes.iter().try_for_each(|it| self.archive.checks.apply(beat, it)),
                 false => self.archive.checks.check_record(beat, record),
             };
@@ -420,22 +464,6 @@ impl World<'_> {
         feed.unsure.extend(unsure.into_iter().map(|row| (row, beat)));
     }
 
-    /// Whether operators have signed this value for a disputed row. If that was locked, its record comes when it is freed,
-    /// with what its holders have made of that value.
-    fn is_ruling(&self, change: &Change) -> bool {
-        let Some((row, value)) = stated(change) else { return false };
-        let (rulings, feed, mut given) = (&self.archive.rulings, &self.archive.checks, Rows::new());
-        if rulings.contains(&(row.0, row.1.clone(), value.clone())) {
-            return true;
-        }
-        put(row.clone(), value, &mut given);
-        let is_ruled = rulings.iter().any(|(space, key, _)| (space, key) == (&row.0, &row.1));
-        is_ruled
-            && given.get(&row) == feed.rows.get(&row)
-            && !row.1.ends_with(b"register")
-            && !row.1.ends_with(b"counter")
-    }
-
     /// The cluster has settled, and no client is waiting.
     pub fn check_feed(&mut self) -> Verdict {
         if !self.has_feed() {
@@ -461,5 +489,51 @@ impl World<'_> {
         ensure!(differs.is_none(), "the feed's replay and the nodes differ in {differs:?}");
         self.tally.add("feed: seeds with no gap", (!feed.has_gap).into());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_kv::locks::rows::{Holder, lock_key, packed_key};
+    use countersign_types::codec;
+    use countersign_types::feed::Stamp;
+    use countersign_types::transaction::Name;
+
+    use super::*;
+
+    fn record(kept: &'static str, more: Option<Change>) -> Record {
+        let id = Change::Once { group: "a".into(), id: "1".into(), kept: Some(kept.into()) };
+        Record {
+            stamp: Stamp::default(),
+            home: "a".into(),
+            part: 0,
+            changes: more.into_iter().chain([id]).collect(),
+        }
+    }
+
+    #[test]
+    fn a_ruling_on_a_lock_lets_its_row_come_once_more_and_only_as_it_is() {
+        let id = once::key(b"a", b"1");
+        let locks = vec![(Space::Once, id.clone(), Mode::Write)];
+        let holder = Holder { since: 0, home: "b".into(), locks, balances: Vec::new() };
+        let packed = codec::encode(&(Name::default(), 0_u32, holder));
+        for (lock, value) in [(lock_key(Space::Once, &id), None), (packed_key(b"a"), Some(&packed[..]))] {
+            let (mut feed, again) = (Feed::default(), record("kept", None));
+            feed.apply(1, &again.changes[0]).unwrap();
+            feed.note_ruling(Space::Locks, &lock_key(Space::Once, &once::key(b"a", b"2")), None);
+            assert!(!feed.take_rulings(&again, &[]));
+
+            feed.note_ruling(Space::Locks, &lock, value);
+            assert!(!feed.take_rulings(&record("other", None), &[]));
+            let (add, set) = (
+                Change::Add { key: "a".into(), delta: 1 },
+                Change::Set { key: "a".into(), value: "1".into() },
+            );
+            for change in [add, set] {
+                assert!(!feed.take_rulings(&record("kept", Some(change)), &[]));
+            }
+            assert!(feed.take_rulings(&again, &[]));
+            assert!(!feed.take_rulings(&again, &[]));
+        }
     }
 }
