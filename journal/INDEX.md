@@ -116,7 +116,7 @@
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
 - [The stalls under `realistic`](decisions/first-touches.md). Four in five long turns were a loop's first use of a huge page. Another thread now comes first for every size of block, in routers too.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
-- [Forwarders](decisions/forwarders.md). Routers reach each cell through one of their number, in envelopes that it cannot forge. The first build lost on 450 nodes, since its quick failover fed on itself. A forwarder does not answer reads.
+- [Forwarders](decisions/forwarders.md). Routers reach each cell through one of their number, in envelopes that it cannot forge. On 450 nodes they take 30% off the median, and save no CPU. The first build lost there, since its quick failover fed on itself. A forwarder does not answer reads.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Keeping new locks only in a hash table](decisions/hashed-locks.md). Rejected: the trees of locks were a seventh of a node's profile, and taking them out gained nothing.
 - [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.
@@ -268,7 +268,7 @@
 
 - [1,000 nodes and a million ranges](measurements/1000-nodes.md). The cluster started, repaired a lost rack, and lost no write. It missed every target: about one request in 1,000 failed at a twelfth of the intended load, and no snapshot was made.
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
-- [450 nodes, forwarded](measurements/450-nodes-forwarded.md). What forwarders and a router's threads gain at full size.
+- [450 nodes, forwarded](measurements/450-nodes-forwarded.md). Forwarders and a router's threads halved a single request's median. **The peak, the CPU and a rack's loss got worse.**
 - [450 nodes in cells](measurements/450-nodes-in-cells.md). Cells tripled the peak, and a rack's loss failed 738 requests and was repaired in 22 s. The routers' links now set the latency.
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.

@@ -1,6 +1,6 @@
 # Forwarders
 
-> **Speed and scale.** Routers reach each cell through one of their number, in envelopes that it cannot forge. The first build lost on 450 nodes, since its quick failover fed on itself. A forwarder does not answer reads.
+> **Speed and scale.** Routers reach each cell through one of their number, in envelopes that it cannot forge. On 450 nodes they take 30% off the median, and save no CPU. The first build lost there, since its quick failover fed on itself. A forwarder does not answer reads.
 
 ## The problem
 
@@ -60,7 +60,7 @@ One trial each, at 1.5 million a second. *Single* is a probe beside the load.
 - *That we have the skeleton's links.* Two routers have two, one to each one's forwarder, where the skeleton has one. At 4 ms that alone is 0.29 packets.
 
 **What changed.** A forwarder is judged by its mean over 2.5 s, beside the median of all. One stall counts only from 250 ms and ten times that median. Its nodes are neither pinged nor blamed while it is late itself. A direct ping must win by 500 ms. Links with envelopes keep their packets a round trip apart: at most 8 ms between routers, which makes up for the second link, and 3 ms within a cell.
-So a forwarder that hangs up costs a round trip, one that stands still 0.3 s or more, and both 1.5 s.
+So a forwarder that hangs up costs a round trip, one that stands still 0.3 s or more, and both 1.5 s. [It then won](../measurements/450-nodes-forwarded.md#second-set-what-each-setting-gains).
 
 ## It does not answer reads
 
