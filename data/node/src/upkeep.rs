@@ -138,8 +138,10 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
     let Executor { env, replicas, services, .. } = executor;
     let healthy_voters =
         |range| replicas.get(range).filter(|it| it.needs_intake()).map(|it| it.state.healthy_voters(env));
+    // A repair cannot overtake the images that have begun, so those are no more than the rate allows in a second.
+    let pieces_per_s = env.limits().repair_bytes_per_s as usize / env.options.piece_bytes;
     services.intake.most_small =
-        services.scheduler.unless_swamped(CONCURRENT_IMAGES * SMALL_IMAGES_PER_LARGE);
+        services.scheduler.unless_swamped(pieces_per_s.min(CONCURRENT_IMAGES) * SMALL_IMAGES_PER_LARGE);
     let [catching_up, imaging] =
         [Lane::Entries, Lane::Images].map(|lane| services.intake.running(lane, env.now(), healthy_voters));
     let mut pulls = 0;
