@@ -19,7 +19,8 @@ isolate()
 
 CONTROL = os.environ.get("CONTROL")
 
-with Cluster(nodes=7, racks=7, ranges=1, memory="128MiB", dead_after="3s", balance_moves_per_minute=0) as c:
+# The pause lasts as long as `submit`. One of `dead_after` is the case of rebuilt-range-waits-after-pause.
+with Cluster(nodes=7, racks=7, ranges=1, memory="128MiB", dead_after="6s", balance_moves_per_minute=0) as c:
     fill(c.conn(), [("k", 1)])
     lost = c.ask("locate", "k")["voters"]
     c.stop(lost)
