@@ -28,9 +28,9 @@ On direct links, three threads in place of one took single requests from 105/640
 |---|---|---|---|---|---|
 | **The skeleton, at 4 ms: the limit** (its pipelined load) | | 23/110 | 1.19 | 27 | |
 | The skeleton, at 8 ms | | 30/91 | 0.69 | 20 | |
-| Direct | 3 | 68/279; 61/279; 68/279 | 1.62 to 1.67 | 119 | 0 |
-| **Forwarded, as it is now** | 2; 3; 3 | 46/356; 48/552; 46/339 | 1.21 to 1.32 | 115 to 124 | 15,233; 0; 0 |
-| Gaps always at their caps, and forwarders' rounds of 4 ms | 2; 3; 3 | 48/339; 51/412; 46/198 | 1.24 to 1.30 | 118 to 124 | 0 |
+| Direct | 3 | 68/279; 59/208; 65/266 | 1.62 to 1.67 | 119 | 0 |
+| **Forwarded, as it is now** | 2; 3; 3 | 46/356; 46/412; 46/279 | 1.21 to 1.32 | 115 to 124 | 15,233; 0; 0 |
+| Gaps always at their caps, and forwarders' rounds of 4 ms | 2; 3; 3 | 48/339; 51/412; 46/180 | 1.24 to 1.30 | 118 to 124 | 0 |
 | That, with 16 ms between routers | 2 | 53/374 | 1.19 | 123 | 0 |
 | And origins' rounds of 8 ms | 2 | 65/308 | 1.16 | 112 | 5,192 |
 | Nodes' rounds of 8 ms, and 8 ms between routers | 2 | 59/433 | 0.95 | 96 | 834 |
@@ -44,7 +44,7 @@ The peak was 2.0 to 2.7 million forwarded, and 2.7 direct.
 
 | | `f3e01d47`, one thread | `1853d438` and the approvers' fix for starved nodes | The limit |
 |---|---|---|---|
-| Single, at 1.5 million | 100/609; 87/293 | **46/393; 46/339** | 18/68 |
+| Single, at 1.5 million | 100/609; 87/293 | **46/393; 46/339,** and just after a start 46/526 with 63 failed, and 48/455 | 18/68 |
 | The pipelined load | 141/1,094; 128/393 | 116/705; 110/900 | |
 | Packets | 1.61 | **1.31** | 1.21 |
 | µs, and the routers' part | 100, and 18 | **122, and 34** | 27 |
@@ -77,9 +77,9 @@ Nearly all failures came in seconds 14 to 30, in the repair. We infer that starv
 
 | Target | Now | The cause |
 |---|---|---|
-| Twice the skeleton's latency | 2.0 to 2.6 times at the median, and 3 to 5 at p99 | Nodes' loops wait for a core for 44% of the time, and twice as long as they run. The tunnels take over 40% of their machines |
+| Twice the skeleton's latency | 2.0 to 2.6 times at the median, and 3 to 8 at p99 | Nodes' loops wait for a core for 44% of the time, and twice as long as they run. The tunnels take over 40% of their machines |
 | 1.2 packets and 45 µs | 1.3 and 122 | Nodes take 88 µs, mostly for turns. A router's threads take 34, where one full thread took 18. Finding a key's range takes 6 of those, in a cold array of 5.8 MB |
-| A peak of 5 million | 2.3 | No thread is full: the busiest runs 75% of the time. The load's p99 is over 2 s, and a pipelined connection waits for its slowest reply. We infer that the slowest nodes set the rate. One full thread used to hold the load back before it reached them |
+| A peak of 5 million | 2.3 | A router's median thread runs 45% of the time, and waits 12% for a core. The busiest figures are 75% and 32%, so a few may be full. The load's p99 is over 2 s, and a pipelined connection waits for its slowest reply. We infer that the slowest nodes set the rate. One full thread used to hold the load back before it reached them |
 | No failure, and 2 s | 14,498, and 6.3 s | Starved machines during the repair, as above |
 | 21 s for the repairs | 36.8, with 90% at 21.2 | Deaths and signing now take 3.5 s less, but the moves take longer, and a stalled one waits many seconds |
 

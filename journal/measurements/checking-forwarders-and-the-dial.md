@@ -4,7 +4,7 @@
 
 ## What the tests found
 
-Eight changes were made side by side, and each author ran only the tests nearest to it. The first run of all of them together had 13 failures.
+Eight changes were made side by side, and each author ran only the tests nearest to it. The first run of all of them together had 16 failures, and the seeds and scripts then showed three more.
 
 | Failure | Cause | What was done |
 |---|---|---|
@@ -13,9 +13,23 @@ Eight changes were made side by side, and each author ran only the tests nearest
 | Two scenarios of an emptied liar | A fix now heals their fork in 320 ms, and they waited 500 | They wait 200, and assert that the fork is there |
 | A node that stands still for a tenth of the time was expected not to be slow | The threshold fell to a tenth on purpose | The test has 9% and 10% |
 | Decoding envelopes took 2 bytes over their limit | The buffer's header | The test allows 8 bytes for it, beside 21 MiB |
+| Repairs did not overtake a drain at a low rate | **The product.** The drain took all 32 places for small images | A node begins no more than its rate allows in a second |
+| `sites` seed 5: a stray copy left a lost site | **The product.** The rules forbid that only after `dead_after`, and the coordinator did not wait | It waits while the whole site is silent, and approvers excuse that |
+| The feed stated an id twice | The check did not know of rulings on locks | Each such ruling allows one record, with the same values |
+| `empty-rebuild-waits-for-down-voter` failed its set-up in 2 runs of 5 | Deaths now come within its pause of 3 s | `dead_after` is 6 s, and 20 runs held |
+| `dispute-without-versions` failed its set-up once, and then held 14 times | Not found | Nothing |
+| A rolling restart failed 21 requests, a flooded node was left out, and a restart took 2.13 s | Not traced. The load average was 100 to 220 | Nothing |
 
-**The attacker's test in cells passes by its seed.** With the other hash it gave 1.81 times chance, against a bound of 1.72. Ten seeds of that cluster, with 8 liars among 60 nodes for 16 days, gave 1.81, 2.56, 3.09, 1.88, 1.50, 1.53, 2.09, 2.46, 1.87 and 1.91. An honest coordinator gave 0.80 to 1.07. Chance is only 93 to 182 ranges there, and the manual's 1.72 is for 450 nodes. Ten seeds are now a test that is expected to fail.
+We first paused the coordinators in that rebuild's script. Its range then waited for operators in 2 runs of 10. That looks like `rebuilt-range-waits-after-pause`, but **no log shows it, so it is unexplained.**
+
+**The attacker's test in cells passes by its seed.** With the other hash it gave 1.81 times chance, against a bound of 1.72. Ten seeds of that cluster, with 8 liars among 60 nodes for 16 days, gave 1.81, 2.56, 3.09, 1.88, 1.50, 1.53, 2.09, 2.46, 1.87 and 1.91. An honest coordinator gave 0.80 to 1.07. Chance is only 93 to 182 ranges there, and the manual's 1.72 is for 450 nodes. Naming the old rate in effect keeps a seed that passes, so ten seeds are now a test that is expected to fail.
 The test of merges is as near its edge: 16 seeds gave 2.26 to 2.97, and its bound is a mean of 2.6.
+
+## The record
+
+A checker that had written none of it recorded about 350,000 commands and 15,700 payments on real processes, with snapshots and the feed, just before shared entries were removed. It saw no lost write, wrong answer or false accusation.
+Routers that forward were killed and paused, racks were killed, and connections moved between threads across reloads and stops. A cluster moved into cells twice, with a hold, a crash of everything and the way back.
+It tried no liar, cut link, slow disk, power cut or site, and at most 24 nodes and two threads. Once, beside faults and two other loads, contended transfers ran at 204 a second with 386 errors.
 
 ## The reading
 

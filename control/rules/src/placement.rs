@@ -37,13 +37,17 @@ pub enum Obstacle {
 impl Due {
     /// Whether it is better not ordered while these nodes are down. An order would only tie the range up, unless its stall
     /// leads to another node. And a node that has no copy yet will soon either start or be declared dead.
+    /// Nor does a stray copy leave a site that has fallen silent, as the rules will forbid once its nodes could be declared dead.
     pub fn waits_for(&self, is_down: impl Fn(ProcessId) -> bool, shares: Shares<'_>) -> bool {
         let is_in_vain = |&node: &ProcessId| {
             is_down(node) && (self.cause == Cause::Stray || shares.load(node).voting == 0)
         };
+        let site = self.remove.map_or(&[][..], |from| shares.layout.site_of(from));
+        let leaves_silent_site =
+            self.cause == Cause::Stray && !site.is_empty() && site.iter().all(|&node| is_down(node));
         self.cause != Cause::Repair
             && !self.destinations.is_empty()
-            && self.destinations.iter().all(is_in_vain)
+            && (leaves_silent_site || self.destinations.iter().all(is_in_vain))
     }
 
     /// The command, given one of the destinations if there are any.
