@@ -66,7 +66,8 @@ mod tests {
             all.each_ref().map(slowness(all.iter()))
         };
         assert_eq!(slow([(1, 0), (1_000, 0), (2, 33)]), [false, true, true]);
-        assert_eq!(slow([(1, 0), (50, 9), (1, 10)]), [false, false, true]);
+        assert_eq!(slow([(1, 0), (50, 9), (1, 0)]), [false; 3]);
+        assert_eq!(slow([(1, 0), (1, 10), (1, 0)]), [false, true, false]);
         assert_eq!(slow([(200, 30), (300, 40), (400, 50)]), [false; 3]);
     }
 }
