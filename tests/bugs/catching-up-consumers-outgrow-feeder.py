@@ -1,7 +1,7 @@
 """Consumers that catch up together each take 32 MiB of the feeder's memory, with no bound but their number.
 
 Promise: no input stops a process. The feeder's own bound is that replies are small while 256 MiB of them wait
-(apps/countersign/src/feed/limits.rs). The same process writes the archive.
+(apps/backup/src/feed/limits.rs). The same process writes the archive.
 Trigger: the feeder is paused while 40 MB are written, so that one beat has them. Then 80 consumers send XREAD together,
 without COUNT, as redis-py's xread does by default. They are slower to fetch the replies than the feeder is to make them.
 Expected: the feeder stays near its bound. It may give short replies, or make consumers wait.

@@ -1,7 +1,7 @@
 """An XREAD of 64 streams gets 64 MiB however short the feeder's memory is. A read-only login can use up all of it.
 
 Promise: no input stops a process. The feeder's own bounds are 32 MiB for a reply, and 256 KiB while 256 MiB of
-replies wait, each with one entry more (apps/countersign/src/feed/limits.rs). The same process writes the archive.
+replies wait, each with one entry more (apps/backup/src/feed/limits.rs). The same process writes the archive.
 Trigger: the feed has one value of 1 MiB. A read-only user opens 30 connections, one after another. Each sends one XREAD
 of 1.2 kB that names the stream 64 times, and does not fetch the reply.
 Expected: the feeder stays near its bound. It may refuse the request, or answer for fewer streams.

@@ -11,23 +11,15 @@
 //! | [`disputes`] | `disputes` and `kept`: the versions that copies hold, or have given up |
 //! | [`upkeep`] | `can-stop`, `roll` and `wait`: maintenance that fails no request |
 //! | [`monitor`] | `health` and `console`: the page, metrics and the webhook |
-//! | [`backup`] | `backup`, `restore` and `standby` |
-//! | [`feed`] | `feed`: the change feed's archive, which feeders write and serve |
+//! | [`countersign_backup`] | `backup`, `restore`, `standby` and `feed` |
 //! | [`users`] | `user`: who may log in to routers |
 
-pub mod backup;
 pub mod decide;
 pub mod disputes;
-mod escapes;
-mod export_file;
-pub mod feed;
-pub mod folder;
-mod http;
 pub mod inspect;
 pub mod launch;
 mod limits;
 pub mod monitor;
-pub mod output;
 pub mod roles;
 pub mod setup;
 pub mod upkeep;
@@ -35,6 +27,9 @@ pub mod users;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use countersign_backup::{backup, feed};
+use countersign_tools::{escapes, export_file, http};
+pub use countersign_tools::{folder, output};
 use rustix::fs::Mode;
 
 /// A replicated key-value cluster whose data stays correct even when its coordinator lies.

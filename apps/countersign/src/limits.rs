@@ -4,9 +4,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use countersign_types::rate::Rate;
+pub use countersign_tools::limits::*;
+use countersign_types::Millis;
 use countersign_types::wire::health::HEARTBEAT_MS;
-use countersign_types::{Height, Millis};
 
 // Starting and stopping.
 
@@ -30,8 +30,6 @@ pub const STOP_WITHIN: Duration = Duration::from_secs(10);
 pub const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 /// A router answers within four seconds, if only with an error.
 pub const ROUTER_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
-/// For what is near at hand or about to happen, such as the end of a process.
-pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 // Readiness.
 
@@ -45,22 +43,6 @@ pub const MAX_PROBES: usize = 16;
 
 // An operator's questions.
 
-/// An approver or a node that takes longer counts as down.
-pub const ANSWER_WITHIN: Duration = Duration::from_secs(4);
-/// How long the last approver gets once a quorum has answered, so that a paused one costs little.
-pub const STRAGGLER_GRACE: Duration = Duration::from_millis(250);
-/// For a map ten times that of 180,000 ranges, when only one approver is left to give it.
-pub const MAP_WITHIN: Duration = Duration::from_secs(120);
-/// For other approvers to confirm what one has shown, or for that one to prove it.
-pub const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
-/// An approver serves one snapshot for ten seconds, in which even a flood of moves makes fewer blocks than this.
-pub const MAX_CHECKPOINT_LAG: Height = 4_096;
-/// The milliseconds for which one approver may keep a command waiting once the others have finished.
-pub const STRAGGLING_MS: Rate = Rate { per_s: 200, burst: 1_500 };
-/// Each approver has a question or two open at a time, so only a flood sends more than this meanwhile.
-pub const MAX_PUT_ASIDE: usize = 32;
-/// The most lines that one approver may add to a list of explanations.
-pub const MAX_LINES: usize = 32;
 /// For commands that watch the cluster for minutes.
 pub const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// Long enough for every running node's next heartbeat to arrive.
@@ -72,14 +54,10 @@ pub const ALL_HEARD_WITHIN: Duration = Duration::from_millis(2 * countersign_cha
 
 /// A decision is sent again until it shows, since no one acknowledges it.
 pub const SEND_EVERY: Duration = Duration::from_millis(200);
-/// For a draft that waits for the cluster to be ready for it.
-pub const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Several times what a range with a majority takes to abandon a move to a dead node, and to log its receipt.
 pub const GIVEN_UP_WITHIN: Duration = Duration::from_secs(20);
 /// A process that has just started has greeted the approvers by then.
 pub const GREETED_WITHIN: Duration = Duration::from_secs(5);
-/// One of this many approvers is honest, and that many can answer without the one that lies.
-pub const ENOUGH_APPROVERS: usize = 2;
 /// Room for every operator's signature.
 pub const SIGNATURES_BYTES: usize = 64 << 10;
 
@@ -105,22 +83,13 @@ pub const MAX_PASSWORD_BYTES: usize = 1 << 10;
 pub const KEPT_DAYS: Millis = 30;
 /// A batch is judged at the head that it names, so a replay begins well before the first that is listed.
 pub const LEAD_IN_MS: Millis = 60_000;
-/// The weight of the blocks that are read, and then checked side by side, at one go.
-pub const RUN_BYTES: usize = 8 << 20;
-/// Questions that follow faster could use up a key's share of an approver's time, which is reported as a flood.
-pub const QUESTION_SPACING: Duration = Duration::from_millis(2);
-/// Fewer are not worth a thread.
-pub const BLOCKS_PER_THREAD: usize = 64;
 
 // What is printed.
 
 /// Work that ends sooner says nothing of its progress.
 pub const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-/// For work whose progress is what the operator is watching.
-pub const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// Lists and values are cut short for people. The JSON has them whole.
 pub const RANGES_SHOWN: usize = 20;
-pub const NAMES_LISTED: usize = 6;
 pub const RANGES_NAMED: usize = 5;
 /// A table shows this much of a value, and JSON all of it.
 pub const SHOWN_CHARS: usize = 120;

@@ -18,7 +18,7 @@ use countersign_types::{Charter, Message, ProcessId, RangeId, Role, RulesVersion
 
 use super::amend::set_standing;
 use super::proposal::{charter_in, unsigned};
-use crate::disputes::nodes::Nodes;
+use crate::inspect::nodes::Nodes;
 use crate::inspect::{Access, Overview, Panel, tearing};
 use crate::limits::*;
 use crate::output::{SpanText, note};

@@ -8,9 +8,9 @@ use countersign_types::wire::replica::{Cursor, Written};
 use countersign_types::{Charter, Role};
 use serde_json::json;
 
-use super::nodes::Nodes;
 use super::{abridge, describe, spell};
 use crate::inspect::Access;
+use crate::inspect::nodes::Nodes;
 use crate::output::{date, note, plain, say, say_json};
 use crate::upkeep::selection::serving;
 

@@ -2,7 +2,6 @@
 //! commands ask the nodes themselves, with a reader's key.
 
 pub mod kept;
-pub mod nodes;
 pub mod settle;
 pub mod versions;
 

@@ -18,9 +18,9 @@ use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::{Bytes, Charter, ProcessId, RangeId, Role, codec};
 use serde_json::json;
 
-use super::nodes::Nodes;
 use super::versions::{Held, Versions, id};
 use super::{describe, spell};
+use crate::inspect::nodes::Nodes;
 use crate::inspect::{Access, Panel};
 use crate::limits::*;
 use crate::output::{note, say, say_json};

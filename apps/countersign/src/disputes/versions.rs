@@ -9,9 +9,9 @@ use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Hash, ProcessId, RangeId, Role};
 use serde_json::json;
 
-use super::nodes::Nodes;
 use super::{abridge, describe, spell};
 use crate::inspect::Access;
+use crate::inspect::nodes::Nodes;
 use crate::output::{say, say_json};
 
 #[derive(Debug, clap::Args)]

@@ -14,8 +14,8 @@ use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{ProcessId, RangeId, Role, codec};
 use serde::Serialize;
 
+use super::Needed;
 use super::advice::{Advice, Safety};
-use super::agreement::Needed;
 use super::{Access, Panel};
 use crate::export_file::ExportFile;
 use crate::limits::ENOUGH_APPROVERS;

@@ -10,7 +10,7 @@ use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::status::Location;
 use countersign_types::wire::control::{Answer, Question};
 
-use super::agreement::Needed;
+use super::Needed;
 use super::{Access, Panel};
 use crate::limits::{LOOK_EVERY, STRAGGLER_GRACE};
 use crate::output::{SpanText, note, plain, say, say_json};

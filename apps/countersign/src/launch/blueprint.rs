@@ -14,12 +14,12 @@ use countersign_credentials::{
 use countersign_forwarding::LEAST_FORWARDERS;
 use countersign_gateway::users;
 use countersign_rules::bounds::MAX_SITES;
+use countersign_tools::split_keys;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, ProcessId, Role, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{self, Folder, OBSERVER};
 use crate::setup::limits::parse_cell_size;
-use crate::setup::split_keys;
 
 pub const APPROVERS: usize = 4;
 pub const COORDINATORS: usize = 2;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use countersign_backup::feed::archive::MANIFESTS;
 use countersign_credentials::{CharterFile, Credentials, Manifest};
 use countersign_types::{Charter, Failure, Member, Role};
 
@@ -12,7 +13,6 @@ use super::blueprint::{Blueprint, Draft, port_above};
 use super::demo;
 use super::probe::Probe;
 use super::supervisor::{Interrupted, Settings, Supervisor};
-use crate::feed::archive::MANIFESTS;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 use crate::inspect::{Overview, Panel};
 use crate::limits::DEV_MEMORY_BYTES;

@@ -4,10 +4,10 @@
 //! option, even once the first is deleted.
 
 use anyhow::{Context, Result};
+use countersign_backup::backup::cipher::{Identities, dev_identity_path};
+use countersign_backup::backup::secrecy::{PLAIN, standing_path};
 use countersign_credentials::{read_text, write_private};
 
-use crate::backup::cipher::{Identities, dev_identity_path};
-use crate::backup::secrecy::{PLAIN, standing_path};
 use crate::folder::Folder;
 use crate::output::note;
 

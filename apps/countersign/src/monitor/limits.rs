@@ -51,18 +51,6 @@ pub const RECORDS_PER_PAGE: usize = 100;
 
 /// Guesses are not limited, so the password must be too long to guess.
 pub const MIN_PASSWORD_BYTES: usize = 16;
-/// Forty browsers with six connections each. With their buffers they take under 40 MiB.
-pub const MAX_CONNECTIONS: usize = 256;
-/// Room for a search for the longest key, with every byte escaped.
-pub const MAX_REQUEST_BYTES: usize = 32 << 10;
-/// A crowd of hosts pushes out no connection that is younger than this, which is the time for a handshake from afar.
-pub const SAFE_FOR: Duration = Duration::from_millis(250);
-/// A connection that has not shown the password by then is closed.
-pub const LOG_IN_WITHIN: Duration = Duration::from_secs(10);
-/// Longer than a usual scrape interval, so that Prometheus keeps its connection.
-pub const IDLE_FOR: Duration = Duration::from_secs(75);
-/// How long to wait after a failure to accept, which would otherwise repeat at once.
-pub const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 // The webhook
 

@@ -10,7 +10,6 @@
 //! Three threads ask the approvers, and publish what they learn. Requests are answered from that, so the cost to
 //! the cluster does not depend on how many people are looking. Nothing here can change the cluster.
 
-pub(crate) mod connections;
 mod failover;
 mod flapping;
 pub mod health;

@@ -11,10 +11,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use countersign_tools::connections::{self, LoggedIn};
 use serde::Deserialize;
 use tokio::sync::watch;
 
-use super::connections::{self, LoggedIn};
 use super::log::SharedReplay;
 use super::secrets::{Secrets, USER};
 use super::watch::{Feed, SelfReport};

@@ -7,6 +7,17 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use countersign_backup::backup::cipher::IdentityFiles;
+use countersign_backup::backup::secrecy::Secrecy;
+use countersign_backup::backup::share::Share;
+use countersign_backup::backup::vault::{S3, Vault};
+use countersign_backup::feed::archive::Archive;
+use countersign_backup::feed::limits::{BEAT_MS, REPORT_PLAIN_EVERY};
+use countersign_backup::feed::server::Server;
+use countersign_backup::feed::signed::Signer;
+use countersign_backup::feed::streams::Streams;
+use countersign_backup::feed::switch::Hosts;
+use countersign_backup::feed::writer::{Note, Writer};
 use countersign_feeder::{Event, Feeder};
 use countersign_gateway::access::AccessLog;
 use countersign_gateway::users;
@@ -26,17 +37,6 @@ use super::readiness::{Readiness, STOPPING};
 use super::router::TlsArgs;
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network, open_files};
-use crate::backup::cipher::IdentityFiles;
-use crate::backup::secrecy::Secrecy;
-use crate::backup::share::Share;
-use crate::backup::vault::{S3, Vault};
-use crate::feed::archive::Archive;
-use crate::feed::limits::{BEAT_MS, REPORT_PLAIN_EVERY};
-use crate::feed::server::Server;
-use crate::feed::signed::Signer;
-use crate::feed::streams::Streams;
-use crate::feed::switch::Hosts;
-use crate::feed::writer::{Note, Writer};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -12,12 +12,12 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use countersign_tools::connections;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::roll::Running;
 use countersign_types::{Charter, Outbox, ProcessId, Role};
 
 use crate::limits::*;
-use crate::monitor::connections;
 
 /// The error says why the process is not ready. It is a fixed text, since anyone who reaches the port may read it.
 pub type Verdict = Result<(), &'static str>;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use countersign_backup::backup::cipher::Identities;
 use countersign_credentials::{
     generate_key, load_disk_keys, load_key, require_disk_key, save_key, usual_disk_key,
 };
@@ -12,7 +13,6 @@ use serde_json::json;
 
 use super::inventory::{Entries, MemberEntry, OperatorEntry};
 use super::slips::check_address;
-use crate::backup::cipher::Identities;
 use crate::folder::create_private;
 use crate::output::{say, say_json};
 

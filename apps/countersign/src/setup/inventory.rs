@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
 use countersign_rules::{check_cell_size, check_charter, check_genesis, check_name};
+use countersign_tools::split_keys;
 use countersign_types::{Charter, Genesis, Hash, Limits, Member, ProcessId, PublicKey, Role, RulesVersion};
 use serde::{Deserialize, Serialize};
 
 use super::limits::{LimitChanges, spell};
 use super::slips::check_addresses;
-use super::split_keys;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]

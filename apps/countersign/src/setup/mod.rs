@@ -10,5 +10,4 @@ pub mod enrol;
 pub mod inventory;
 pub mod limits;
 pub mod slips;
-pub mod split_keys;
 pub mod summary;
