@@ -12,6 +12,7 @@ use serde::Deserialize;
 use crate::command::{Command, Fault, Mark, Op, Reply, Route, Value};
 use crate::seal::Confirmations;
 use crate::snapshot::Read;
+use crate::spent::AtNode;
 use crate::wire::MAX_BATCH_MEMORY_BYTES;
 use crate::wire::client::{Basis, Opinion, Outcome, Stamped};
 use crate::{Span, codec, prefetch};
@@ -121,6 +122,7 @@ const BYTES: [u8; 2] = [ONE, 3];
 const FAULT: u8 = 5;
 const PAGE: u8 = 4;
 const DONE_AT: u8 = 20;
+const SPENT: u8 = 22;
 const GLIMPSE: u8 = 13;
 /// No length takes more.
 const NUMBER_BYTES: usize = 4;
@@ -362,6 +364,7 @@ pub enum Said<'a> {
     Done(&'a [u8], Confirmations, Option<Stamped>),
     Claim(&'a [u8], Basis),
     Opinion(Opinion),
+    Spent(AtNode),
     Refusal(Box<Outcome>),
 }
 
@@ -376,6 +379,7 @@ pub fn take_response<'a>(rest: &mut &'a [u8]) -> Option<(u64, Said<'a>)> {
         &DONE_AT => Said::Done(take_reply(rest)?, take(rest)?, Some(take(rest)?)),
         1 => Said::Claim(take_reply(rest)?, take(rest)?),
         2 => Said::Opinion(take(rest)?),
+        &SPENT => Said::Spent(take(rest)?),
         _ => {
             *rest = outcome;
             Said::Refusal(take(rest)?)
@@ -558,6 +562,9 @@ mod tests {
         assert!(
             matches!(take_response(&mut &bytes[..]), Some((5, Said::Done(.., Some(it)))) if it == stamped)
         );
+        let (spent, number) = (AtNode([1, 0, 300, 4]), 5);
+        let bytes = codec::encode(&crate::wire::client::Response { number, outcome: Outcome::Spent(spent) });
+        assert!(matches!(take_response(&mut &bytes[..]), Some((5, Said::Spent(it))) if it == spent));
     }
 
     #[test]

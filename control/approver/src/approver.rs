@@ -196,6 +196,9 @@ impl Approver {
                 self.routers.note(now, from, &report);
                 out.send(from, HealthMessage::KeyCount(self.progress.keys));
             }
+            (Role::Router | Role::Reader, Message::Health(HealthMessage::Waits(waits))) => {
+                self.routers.note_waits(now, from.id, waits)
+            }
             (Role::Router, Message::Health(HealthMessage::AskKeyCount)) => {
                 out.send(from, HealthMessage::KeyCount(self.progress.keys))
             }
@@ -297,6 +300,7 @@ impl Approver {
             }
             Question::Roll(request) => Answer::Roll(self.rolls.handle(now.steady_ms, from, request)),
             Question::Running => Answer::Running(self.rolls.running(now.steady_ms)),
+            Question::Waits => Answer::Waits(self.routers.waits(now)),
             Question::Ended => Answer::Ended(self.alerts.ended()),
             Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
             Question::Locate(key) => Answer::Location(self.view().locate(now, &key)),

@@ -94,9 +94,11 @@ fn work_us(message: &Message, map: &Map) -> Option<u64> {
                 | Question::Checkpoints => 1_000,
                 Question::Submit(bytes) => signatures(3) + reading(bytes.len()),
                 Question::Blocks { .. } => signatures(3),
-                Question::Locate(_) | Question::WithoutRules(_) | Question::Roll(_) | Question::Running => {
-                    signatures(1)
-                }
+                Question::Locate(_)
+                | Question::WithoutRules(_)
+                | Question::Roll(_)
+                | Question::Running
+                | Question::Waits => signatures(1),
             },
             _ => return None,
         },

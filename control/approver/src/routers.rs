@@ -11,6 +11,7 @@ use countersign_types::status::Failing;
 use countersign_types::wire::routers::{
     MAX_NODES_NAMED, MAX_OUTAGES, MAX_RANGES_NAMED, Outage, RouterReport, Serving,
 };
+use countersign_types::wire::waits::Waits;
 use countersign_types::{Millis, Now, Peer, ProcessId};
 
 use crate::limits::{HEARD_MS, MAX_REPORTS_PER_KEY, PAUSE_MS, REPORT_MS};
@@ -18,6 +19,7 @@ use crate::limits::{HEARD_MS, MAX_REPORTS_PER_KEY, PAUSE_MS, REPORT_MS};
 #[derive(Default)]
 pub struct RouterReports {
     reports: BTreeMap<Peer, (Millis, RouterReport)>,
+    waits: BTreeMap<ProcessId, (Millis, Box<Waits>)>,
     /// When anyone with each key last reported.
     latest_ms: BTreeMap<ProcessId, Millis>,
     /// When one that has a port for clients did.
@@ -82,6 +84,15 @@ impl RouterReports {
         if is_news && self.reports.range(guests(from.id)).count() < MAX_REPORTS_PER_KEY {
             self.reports.insert(from, (now.steady_ms, bounded(report)));
         }
+    }
+
+    pub fn note_waits(&mut self, now: Now, router: ProcessId, waits: Box<Waits>) {
+        self.waits.insert(router, (now.steady_ms, waits));
+    }
+
+    pub fn waits(&self, now: Now) -> BTreeMap<ProcessId, Waits> {
+        let current = self.waits.iter().filter(|(_, (at_ms, _))| now.steady_ms - at_ms < REPORT_MS);
+        current.map(|(router, (_, waits))| (*router, Waits::clone(waits))).collect()
     }
 
     pub fn age_ms(&self, now: Now, router: ProcessId) -> Option<Millis> {

@@ -17,6 +17,7 @@ use countersign_transactions::{Driver as Transactions, Ranges};
 use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
+use countersign_types::spent::Spent;
 use countersign_types::transaction::Ask;
 use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
@@ -33,6 +34,9 @@ use wide::{Submitted, Turn, WideWrites};
 const FIRST_OWN_TAG: u64 = u64::MAX << 34;
 const FIRST_STEP_TAG: u64 = u64::MAX << 33;
 const ON_CALL_MS: Millis = 1_000;
+
+/// A result, with its tag and where its time has gone.
+type Done = (u64, Result<EncodedReply, Failure>, Option<Spent>);
 
 pub struct Dispatcher {
     /// For its settings and counters. Commands and results should go through the dispatcher.
@@ -51,7 +55,8 @@ pub struct Dispatcher {
     /// The nodes that are to be asked for theirs.
     dating: Vec<ProcessId>,
     /// Callers' results that were taken from the router in order to reach the drivers'.
-    done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
+    done: VecDeque<Done>,
+    spent: Option<Spent>,
 }
 
 impl Dispatcher {
@@ -70,6 +75,7 @@ impl Dispatcher {
             date: Date::default(),
             dating: Vec::new(),
             done: VecDeque::new(),
+            spent: None,
         }
     }
 
@@ -118,6 +124,7 @@ impl Dispatcher {
     }
 
     fn admit(&mut self, now: Now, tag: u64, command: Command, is_batch: bool) {
+        self.transactions.timing.start(tag, now.steady_ms);
         let (since_ms, patience_ms) = (now.steady_ms, self.router.patience_ms());
         match self.wide.join(Submitted { tag, command, is_batch, since_ms, patience_ms }) {
             Some(narrow) => self.drive(now, narrow),
@@ -129,7 +136,10 @@ impl Dispatcher {
         while let Some(turn) = self.wide.next_turn(now.steady_ms, |tag| self.transactions.is_in_line(tag)) {
             match turn {
                 Turn::Run(submitted) => self.drive(now, submitted),
-                Turn::Refuse(tag) => self.done.push_back((tag, Err(Failure::Overloaded))),
+                Turn::Refuse(tag) => {
+                    let spent = self.transactions.timing.stop(tag, now.steady_ms);
+                    self.done.push_back((tag, Err(Failure::Overloaded), spent))
+                }
             }
         }
     }
@@ -157,7 +167,10 @@ impl Dispatcher {
         loop {
             let (tag, result) = self.poll_unjudged(now)?;
             let verdict = match tag >= FIRST_OWN_TAG {
-                true => self.repeats.absorb(tag as u32, decode(result)),
+                true => {
+                    self.spent = None;
+                    self.repeats.absorb(tag as u32, decode(result))
+                }
                 false => self.repeats.judge(tag, result),
             };
             let (reads, patience_ms) = match verdict {
@@ -178,10 +191,17 @@ impl Dispatcher {
 
     #[inline]
     fn poll_unjudged(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
-        if !self.done.is_empty() {
-            return self.done.pop_front();
+        if let Some((tag, result, spent)) = self.done.pop_front() {
+            self.spent = spent;
+            return Some((tag, result));
         }
         self.poll_router(now).or_else(|| self.poll_drivers(now))
+    }
+
+    /// Where the time has gone of the command whose result was collected last, if that is known.
+    #[inline]
+    pub fn spent(&self) -> Option<Spent> {
+        self.spent
     }
 
     /// Whether no command is under way, and nothing is left to clear away after one.
@@ -202,7 +222,10 @@ impl Dispatcher {
         loop {
             match self.router.poll_encoded()? {
                 (tag, result) if tag >= FIRST_STEP_TAG => self.absorb(now, tag, result),
-                callers => return Some(callers),
+                callers => {
+                    self.spent = Some(self.router.spent());
+                    return Some(callers);
+                }
             }
         }
     }
@@ -212,6 +235,7 @@ impl Dispatcher {
         if Snapshots::owns(tag) {
             self.snapshots.absorb(&self.router, now, tag, decode(result));
         } else {
+            self.transactions.timing.step = self.router.spent();
             self.transactions.absorb(&mut Steps(&mut self.router), now, tag as u32, result);
         }
     }
@@ -219,6 +243,7 @@ impl Dispatcher {
     fn poll_drivers(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         self.transactions.advance(&mut Steps(&mut self.router), now);
         let done = self.transactions.poll_done().inspect(|(tag, _)| self.wide.leave(*tag));
+        self.spent = done.as_ref().and_then(|(tag, _)| self.transactions.timing.stop(*tag, now.steady_ms));
         done.or_else(|| {
             self.snapshots.poll(&mut self.router, now).map(|(tag, result)| (tag, result.map(Into::into)))
         })
@@ -308,8 +333,8 @@ impl Machine for Dispatcher {
         self.give_turns(now);
         self.dating.drain(..).for_each(|node| out.send(node, TransactionMessage::AskDate(now.steady_ms)));
         if !self.transactions.is_idle() {
-            while let Some(result) = self.poll_router(now) {
-                self.done.push_back(result);
+            while let Some((tag, result)) = self.poll_router(now) {
+                self.done.push_back((tag, result, self.spent));
             }
             self.transactions.advance(&mut Steps(&mut self.router), now);
         }

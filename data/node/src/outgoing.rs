@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::block::Head;
+use countersign_types::spent::AtNode;
 use countersign_types::starts::Between;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::feed::BeatNews;
@@ -10,8 +11,9 @@ use countersign_types::wire::image::Piece;
 use countersign_types::wire::replica::{Note, ReplicaMessage};
 use countersign_types::wire::usual::Usual;
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
-use countersign_types::{Outbox, Peer, ProcessId, codec};
+use countersign_types::{Feature, Outbox, Peer, ProcessId, codec};
 
+use crate::env::Env;
 use crate::limits::*;
 
 /// The batches that are forming, by receiver, each with its count of items.
@@ -87,6 +89,14 @@ impl Outgoing {
 
     pub fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {
         self.add_response(to, |responses| codec::encode_into(&Response { number, outcome }, responses));
+    }
+
+    /// For just before the response.
+    #[inline]
+    pub fn tell_spent(&mut self, to: Peer, number: u64, spent: AtNode, env: &Env) {
+        if spent != AtNode::default() && env.chain.charter().has(Feature::Timing) {
+            self.respond(to, number, Outcome::Spent(spent));
+        }
     }
 
     pub fn respond_encoded(&mut self, to: Peer, response: &[u8]) {

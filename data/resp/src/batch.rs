@@ -5,6 +5,8 @@
 //! remembers it for a retry. But a `GET` that follows a plain `SET` of its key needs no node. So any pipeline of
 //! those two on one key takes two round trips. Every write leaves, since the change feed must have it.
 
+use std::num::NonZeroU16;
+
 use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES};
 use countersign_types::Failure;
 use countersign_types::command::{Fault, Value};
@@ -18,11 +20,19 @@ type Few<T> = SmallVec<[T; 8]>;
 
 /// Where a command's reply comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Source {
-    #[default]
-    Node,
+pub(crate) struct Source(Option<NonZeroU16>);
+
+impl Source {
+    const NODE: Self = Self(None);
+
     /// For a `GET`: what this member of the batch reads or sets.
-    Earlier(u16),
+    fn earlier(at: usize) -> Self {
+        Self(NonZeroU16::new(at as u16 + 1))
+    }
+
+    fn member(self) -> Option<usize> {
+        self.0.map(|number| usize::from(number.get()) - 1)
+    }
 }
 
 pub(crate) enum Split {
@@ -45,16 +55,13 @@ pub(crate) fn of<'a>(
         let first = members.first().copied().unwrap_or(command);
         let earlier = earlier(&members, &sources, command);
         let source = match (earlier.map(|at| (at, members[at].form)), command.form) {
-            (Some((at, Form::Get | Form::Set)), Form::Get) => Source::Earlier(at as u16),
+            (Some((at, Form::Get | Form::Set)), Form::Get) => Source::earlier(at),
             // A transaction stays atomic inside a batch, but its watches would abort its neighbours too.
-            _ if command.can_join() && command.writes == first.writes => Source::Node,
-            _ if command.can_join() && first.writes && first.form != Form::Across => Source::Node,
+            _ if command.can_join() && command.writes == first.writes => Source::NODE,
+            _ if command.can_join() && first.writes && first.form != Form::Across => Source::NODE,
             _ => break,
         };
-        if first.writes
-            && !command.writes
-            && !matches!(source, Source::Earlier(at) if members[usize::from(at)].writes)
-        {
+        if first.writes && !command.writes && !source.member().is_some_and(|at| members[at].writes) {
             carried += usize::from(command.keys);
             if carried > MAX_CARRIED_KEYS || carried * reply_bytes > MAX_CARRIED_BYTES {
                 break;
@@ -63,7 +70,7 @@ pub(crate) fn of<'a>(
         let echoed_bytes = earlier.filter(|_| first.writes).map_or(0, |at| members[at].len());
         bytes += command.weight() + if command.writes { 0 } else { reply_bytes.max(echoed_bytes) };
         keys += usize::from(command.keys);
-        all_echoed_bytes += if source == Source::Node { 0 } else { echoed_bytes };
+        all_echoed_bytes += if source == Source::NODE { 0 } else { echoed_bytes };
         let is_elsewhere = || command.form == Form::Across || group(command.key()) != group(first.key());
         if bytes > MAX_BATCH_BYTES
             || keys > MAX_COMMAND_KEYS
@@ -75,7 +82,7 @@ pub(crate) fn of<'a>(
         members.push(command);
         sources.push(source);
     }
-    let sent = members.iter().zip(&sources).filter(|(_, source)| **source == Source::Node).map(|(it, _)| *it);
+    let sent = members.iter().zip(&sources).filter(|(_, source)| **source == Source::NODE).map(|(it, _)| *it);
     let mut command = match sent.clone().nth(1) {
         _ if sources.len() < 2 => return None,
         None => sent.clone().next()?.clone(),
@@ -108,7 +115,7 @@ pub(crate) fn needs_own_trip(first: &EncodedCommand, first_rides: bool, second: 
 fn earlier(members: &[&EncodedCommand], sources: &[Source], new: &EncodedCommand) -> Option<usize> {
     let names_key = |it: &EncodedCommand| (members[0].writes && it.keys > 1) || it.key() == new.key();
     let last = (0..members.len()).rev().take(FOLDED_WITHIN_COMMANDS).find(|&at| names_key(members[at]))?;
-    Some(if let Source::Earlier(origin) = sources[last] { origin.into() } else { last })
+    Some(sources[last].member().unwrap_or(last))
 }
 
 /// Reads that repeat a value may make their replies `room_bytes` larger than the one that came.
@@ -135,9 +142,9 @@ pub(crate) fn split<'a>(
         None if !only_reads && reply.leaves_out() => return Split::Divide(members.len() as u16),
         None => {}
     }
-    let reply = |(&(command, source), values)| match source {
-        Source::Earlier(at) if members[usize::from(at)].0.writes => members[usize::from(at)].0.echo(),
-        Source::Earlier(_) | Source::Node => EncodedReply::to(command, values),
+    let reply = |(&(command, source), values): (&(_, Source), _)| match source.member() {
+        Some(at) if members[at].0.writes => members[at].0.echo(),
+        _ => EncodedReply::to(command, values),
     };
     Split::Replies(members.iter().zip(values).map(reply).collect())
 }
@@ -146,9 +153,9 @@ pub(crate) fn split<'a>(
 fn divide<'a>(members: &[(&EncodedCommand, Source)], reply: &'a EncodedReply) -> Option<Few<&'a [u8]>> {
     let ((_, mut rest), mut values) = (reply.values()?, Few::new());
     for &(command, source) in members {
-        values.push(match source {
-            Source::Node => take_values(&mut rest, command.ops.into())?,
-            Source::Earlier(at) => values[usize::from(at)],
+        values.push(match source.member() {
+            None => take_values(&mut rest, command.ops.into())?,
+            Some(at) => values[at],
         });
     }
     rest.is_empty().then_some(values)

@@ -1,6 +1,8 @@
 //! The reply to `INFO`.
 
-use countersign_types::{Bytes, Millis};
+use std::sync::Arc;
+
+use countersign_types::{Bytes, Charter, Millis};
 
 /// The Redis version that clients are told, from which they decide what to send. Valkey gives the same.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
@@ -18,6 +20,10 @@ pub struct Info {
     pub is_cut_off: bool,
     /// How much longer than other commands `SNAPSHOT` may take in a cluster of this size.
     pub snapshot_extra_ms: Millis,
+    /// For the nodes' names.
+    pub charter: Option<Arc<Charter>>,
+    /// The Unix time less the steady one.
+    pub date_offset_ms: Millis,
 }
 
 impl Info {

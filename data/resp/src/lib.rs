@@ -12,6 +12,7 @@
 //!   `job` makes a reply that is more than a command's result, and
 //!   `listing`, `key_count` and `purge` do so for requests that go from range to range.
 //! - [`feed`] is the connection of a client that reads the change feed.
+//! - `insight` shows operators who is connected, what is busy and why requests are slow.
 //! - `user` says what a user may do, and [`access`] records who did what, with its `outcomes`.
 //!
 //! [`Command`]: countersign_types::command::Command
@@ -25,6 +26,7 @@ pub mod feed;
 mod frame;
 mod glob;
 mod info;
+mod insight;
 mod job;
 mod key_count;
 mod lanes;
@@ -48,6 +50,7 @@ mod user;
 pub use counts::CommandCount;
 pub use dependencies::Replied;
 pub use info::Info;
+pub use insight::{Phases, Tally};
 pub use lanes::{Flight, Outcome, Ticket};
 pub use limits::{ANSWER_WITHIN_MS, HUNG_CLIENT_MS, ONE_PIECE_BYTES, SMALL_RESULT_BYTES};
 pub use purgers::Purgers;

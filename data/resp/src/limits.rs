@@ -157,3 +157,25 @@ pub(crate) const ANONYMOUS_RECORDS: Rate = Rate { per_s: 10, burst: 1_000 };
 pub(crate) const USER_RECORDS: Rate = Rate { per_s: 200, burst: 65_536 };
 /// The keys in those lines. A byte takes up to five in the log, so they at most double what the lines themselves weigh.
 pub(crate) const REFUSED_KEY_BYTES: Rate = Rate { per_s: 8 << 10, burst: 2 << 20 };
+
+/// Of each user's slow requests, a router keeps so many, each with so many tags. One reply has at most the third.
+pub(crate) const SLOW_KEPT: usize = 256;
+pub(crate) const SLOW_TAGS: usize = 8;
+pub(crate) const SLOW_SHOWN: usize = 1_024;
+/// A thread adds this many of one user's between two publications, and then only slower ones.
+pub(crate) const SLOW_RATION: u8 = 16;
+/// After this many samples between two publications, a thread takes half as many. Each has at most so many tags.
+pub(crate) const BUSIEST_SAMPLES: usize = 32;
+pub(crate) const BUSIEST_TAGS: usize = 4;
+/// So it does after each sample once they hold this much, since they are all decoded in one turn.
+pub(crate) const BUSIEST_BYTES: usize = 32 << 10;
+/// Rates are over one to two of these.
+pub(crate) const BUSIEST_PERIOD_MS: Millis = 5_000;
+pub(crate) const BUSIEST_SHOWN: usize = 1_024;
+/// The rows of `SLOWLOG GET` or `BUSIEST` without a count.
+pub(crate) const USUALLY_SHOWN: usize = 10;
+pub(crate) const MAX_LISTED_IDS: usize = 64;
+/// How far `CLIENT LIST` may be behind on what another connection does.
+pub(crate) const CARD_EVERY_MS: Millis = 1_000;
+/// How often one user may have one thread go through all that.
+pub(crate) const LOOKS: Rate = Rate { per_s: 10, burst: 50 };

@@ -16,13 +16,13 @@ use crate::user::User;
 
 #[derive(Debug, Default)]
 pub(crate) struct Login {
-    id: i64,
+    pub(crate) id: i64,
     pub(crate) address: Option<SocketAddr>,
     pub(crate) user: Option<Arc<User>>,
     /// A user who is added again gets a new salt, so only the password itself shows that it is still the same.
     password: Password,
     pub(crate) protocol: Protocol,
-    name: Option<Bytes>,
+    pub(crate) name: Option<Bytes>,
     pub(crate) library: Library,
     /// Whether the client has named its library, or has logged in as go-redis 9 does. One that says `auth` may be ioredis 5.
     pub(crate) is_known: bool,

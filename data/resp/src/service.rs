@@ -1,11 +1,14 @@
 //! What all the connections of one router share.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use countersign_types::command::{Command, Reply};
+use countersign_types::rate::Bucket;
 use countersign_types::snapshot::{Manage, Managed, SnapshotId};
+use countersign_types::spent::Spent;
 use countersign_types::{Hash, Millis};
 use foldhash::fast::FixedState;
 
@@ -13,6 +16,7 @@ use crate::access::{AccessLog, Record};
 use crate::counts::{CommandCount, CommandCounts};
 use crate::cursors::Cursors;
 use crate::info::Info;
+use crate::insight::{Insight, Tally};
 use crate::lanes::Outcome;
 use crate::limits::SMALL_RESULT_BYTES;
 use crate::session::room::Room;
@@ -29,11 +33,16 @@ pub struct Service {
     pub now_ms: Millis,
     /// How late its ticks have recently been.
     pub lag_ms: Millis,
+    /// Where the time has gone of the command whose result is being handled, if the caller knows.
+    pub spent: Option<Spent>,
     pub(crate) room: Room,
     pub info: Arc<Info>,
     pub access: AccessLog,
     pub purgers: Option<Arc<crate::Purgers>>,
     pub(crate) counts: CommandCounts,
+    pub(crate) insight: Insight,
+    /// By user.
+    pub(crate) looks: BTreeMap<String, Bucket>,
     pub(crate) cursors: Cursors,
     pub(crate) hasher: FixedState,
     connections: Arc<AtomicI64>,
@@ -58,6 +67,9 @@ impl Service {
             info: Arc::default(),
             access: AccessLog::default(),
             purgers: None,
+            spent: None,
+            insight: Insight::default(),
+            looks: BTreeMap::new(),
             counts: CommandCounts::new(),
             cursors: Cursors::new(hasher.hash_one("cursors")),
             hasher,
@@ -111,6 +123,12 @@ impl Service {
     /// Adds this clone's recent calls to [`Self::command_counts`].
     pub fn publish_counts(&mut self) {
         self.counts.publish();
+        self.insight.publish(self.now_ms);
+    }
+
+    /// How long the requests have taken that all clones have published.
+    pub fn waits(&self) -> Tally {
+        self.insight.waits.published()
     }
 
     /// What all clones have published, for each command that has been used.

@@ -1,5 +1,7 @@
 //! Who may connect, and which keys they may touch.
 
+use std::num::NonZeroU32;
+
 use countersign_kv::Change;
 use countersign_types::command::{AddOnly, Op};
 use countersign_types::snapshot::{Manage, Owner};
@@ -29,6 +31,12 @@ pub struct User {
     /// The user may run `DELRANGE`, unless any of its keys are protected from it.
     #[serde(default)]
     pub delete_spans: bool,
+    /// Its commands give way to all other users'. The release before knows neither this nor a rate, so they are written only if set.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub background: bool,
+    /// The most keys a second that its commands may name, on each router.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate: Option<NonZeroU32>,
 }
 
 /// Why a request is beyond its user's rights.
@@ -60,6 +68,8 @@ impl User {
             add_only,
             write_once,
             delete_spans,
+            background: false,
+            rate: None,
         }
     }
 
@@ -76,6 +86,17 @@ impl User {
             && has_all(&other.write_once, &self.write_once)
             && (self.prefixes.is_empty()
                 || (!other.prefixes.is_empty() && has_all(&self.prefixes, &other.prefixes)))
+    }
+
+    /// Whether it is shown what other users do. That names their keys, so it takes the right to read every key.
+    pub(crate) fn sees_all(&self) -> bool {
+        self.prefixes.is_empty()
+    }
+
+    /// Whether it is shown the requests of this user, who may be an earlier one of its name.
+    pub(crate) fn sees(&self, other: &User) -> bool {
+        let is_within = !other.sees_all() && other.prefixes.iter().all(|it| self.prefixes.contains(it));
+        self.sees_all() || (self.name == other.name && is_within)
     }
 
     /// Gives the operation as this user may run it. Only a range's leader knows whether a write-once key exists,

@@ -6,7 +6,7 @@
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::{Cause, MAX_NODES_NAMED, RouterReport};
-use countersign_types::{Failure, Millis, Now, Outbox, ProcessId, RangeId, Role};
+use countersign_types::{Failure, Feature, Millis, Now, Outbox, ProcessId, RangeId, Role};
 
 use crate::Router;
 use crate::limits::{COMPLAIN_AFTER_TICKS, COMPLAINT_TICKS, COMPLAINTS, DEADLINE_MS, REPORT_TICKS};
@@ -45,6 +45,8 @@ impl Router {
         let is_watched = may_speak || self.serving.is_some();
         for approver in self.chain.charter().with_role(Role::Approver).filter(|_| is_watched && is_due) {
             out.send(approver, HealthMessage::RouterReport(Box::new(report.clone())));
+            let is_told = self.serving.is_some() && self.chain.charter().has(Feature::Timing);
+            out.send_any(approver.into(), self.waits.clone().filter(|_| is_told).map(HealthMessage::Waits));
         }
     }
 

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use countersign_types::encoded::{EncodedCommand, Form};
+use countersign_types::spent::{Phase, Stopwatch};
 use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId, prefetch};
 use smallvec::SmallVec;
@@ -83,6 +84,7 @@ pub struct Pending {
     pub hops: u8,
     /// It decides a transaction or frees its locks. Others may be waiting for that, so to refuse it would save no work.
     pub frees_locks: bool,
+    pub watch: Stopwatch,
     trouble: Option<Box<Trouble>>,
 }
 
@@ -164,6 +166,7 @@ impl Pending {
             straggles: false,
             hops: 0,
             frees_locks: false,
+            watch: Stopwatch::start(Phase::Queue, now_ms),
             trouble: None,
             command,
         }
@@ -243,6 +246,19 @@ impl Pending {
     /// [`Table::set_timer`]. It is mostly `None`, since a request gets its timer on leaving the ring.
     #[must_use]
     pub fn enter(&mut self, stage: Stage, now_ms: Millis, wait_ms: Millis) -> Option<Millis> {
+        match stage {
+            Stage::Queued(_) | Stage::Resting(_) => self.watch.enter(Phase::Queue, now_ms),
+            Stage::Parked => self.watch.enter(Phase::Retries, now_ms),
+            // It has only been given longer.
+            Stage::Sent(_) if stage == self.stage => {}
+            // The time is divided only once the node answers. One that never did stays the one that it has waited for.
+            Stage::Sent(node) => {
+                if self.watch.spent[Phase::Other] == 0 {
+                    self.watch.spent.node = Some(node);
+                }
+                self.watch.enter(Phase::Other, now_ms);
+            }
+        }
         (self.stage, self.due_ms) = (stage, self.deadline_ms.min(now_ms.saturating_add(wait_ms)));
         (self.straggles || self.due_ms < now_ms + STRAGGLE_MS).then_some(self.due_ms)
     }

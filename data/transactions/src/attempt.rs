@@ -179,6 +179,11 @@ impl Attempt {
         locking.chain((self.stage == Stage::Deciding).then_some(&self.home))
     }
 
+    /// Its call, if the result that has just come ends its round.
+    pub fn call_after_round(&self, is_answer: bool) -> Option<&Call> {
+        self.call.as_deref().filter(|_| self.awaited == 1 || !is_answer)
+    }
+
     pub fn has_call(&self) -> bool {
         self.call.is_some()
     }

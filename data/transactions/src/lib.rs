@@ -34,6 +34,7 @@ mod parts;
 mod plan;
 mod points;
 mod reading;
+mod timing;
 mod waits;
 mod window;
 
@@ -41,6 +42,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use countersign_types::command::{Command, Route};
 use countersign_types::encoded::EncodedReply;
+use countersign_types::spent::Phase;
 use countersign_types::transaction::{Ask, Name, Since};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Feature, Millis, Now, ProcessId, RangeId};
@@ -59,6 +61,7 @@ use lines::Lines;
 pub use plan::is_across;
 use points::Points;
 use reading::{Progress, Reading};
+pub use timing::Timing;
 use waits::Waits;
 
 /// What a driver needs of its router.
@@ -128,6 +131,7 @@ struct Finish {
 pub struct Driver {
     /// How far its host's date is ahead of the cluster's.
     pub date_error_ms: i64,
+    pub timing: Timing,
     id: u64,
     last_number: u64,
     last_since: Since,
@@ -224,6 +228,14 @@ impl Driver {
         let decode = |result: Result<EncodedReply, _>| result?.decode().ok_or(Failure::Unknown);
         let (request, sent) = self.requests.remove(request as usize);
         sent.into_iter().for_each(|sent| self.gate.note_result(sent, result.is_ok(), now));
+        let waiting = match &request {
+            Request::Step { attempt, .. } => std::slice::from_ref(attempt),
+            Request::Decisions { attempts } => attempts,
+            _ => &[],
+        };
+        for call in waiting.iter().filter_map(|&it| self.attempts[it].call_after_round(result.is_ok())) {
+            self.timing.end_round(&call.clients, now.steady_ms);
+        }
         let may_pass = |failure: &Failure| failure.is_transient() || *failure == Failure::Unknown;
         match request {
             Request::Finish(finish)
@@ -253,6 +265,9 @@ impl Driver {
             }
             Request::Read { reading, part } => {
                 let progress = self.readings[reading].absorb(part, result, (&mut self.points, now.steady_ms));
+                if progress.is_some() {
+                    self.timing.end_round(&[self.readings[reading].client], now.steady_ms);
+                }
                 self.read_on(ranges, now, reading, progress);
             }
             Request::Forget => {}
@@ -368,6 +383,7 @@ impl Driver {
     }
 
     fn enter(&mut self, ranges: &mut impl Ranges, now: Now, work: Work) {
+        self.timing.enter(work.clients(), Phase::Queue, now.steady_ms);
         match self.gate.enter(ranges, work, now.steady_ms) {
             Some(work) => self.start(ranges, now, work),
             None => self.counters.held_back += 1,
@@ -376,6 +392,8 @@ impl Driver {
 
     /// For work that has passed the gate. A call only becomes due.
     fn start(&mut self, ranges: &mut impl Ranges, now: Now, work: Work) {
+        let phase = if matches!(work, Work::Call(_)) { Phase::Locks } else { Phase::Retries };
+        self.timing.enter(work.clients(), phase, now.steady_ms);
         let call = match work {
             Work::Call(call) => call,
             Work::Reading(mut reading) => {
@@ -495,6 +513,7 @@ impl Driver {
     /// Begins the attempts that are due. One that ends at once may make others due.
     fn begin(&mut self, ranges: &mut impl Ranges, now: Now) {
         while let Some((mut call, line)) = self.due.pop_front() {
+            self.timing.enter(&call.clients, Phase::Retries, now.steady_ms);
             call.plan.omits_other_ids = !ranges.has(Feature::IdsInAllTags);
             self.last_number = self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000));
             let name = Name { number: self.last_number, driver: self.id };

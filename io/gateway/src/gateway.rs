@@ -18,6 +18,7 @@ use mio::Token;
 use mio::net::TcpStream;
 
 use crate::connection::say_full;
+use crate::delays::Delays;
 use crate::gauges::Gauges;
 use crate::idle::IdleCores;
 use crate::limits::*;
@@ -51,6 +52,7 @@ pub struct Gateway {
     assigned: Vec<usize>,
     gauges: Arc<Gauges>,
     stats: Stats,
+    delays: Delays,
     next_sweep_ms: Millis,
     /// The clients that wait to be accepted have connected since then.
     accepting_ms: Millis,
@@ -110,6 +112,7 @@ impl Gateway {
             address,
             tls,
             stats: Stats::new(address),
+            delays: Delays::default(),
             next_sweep_ms: 0,
             accepting_ms: 0,
             reaches_nodes: false,
@@ -245,10 +248,11 @@ impl Gateway {
             clients_refused: self.stats.rejected + total.rejected,
         };
         self.stats.log_floods(now.steady_ms, &serving, &total);
-        let commands = self.service.command_counts();
-        let info = Arc::new(self.stats.info(&self.router, &serving, &self.gauges, &commands, now));
+        let (commands, waits) = (self.service.command_counts(), self.service.waits());
+        let info = Arc::new(self.stats.info(&self.router, &serving, &self.gauges, (&commands, &waits), now));
         self.tell_all(|| Input::Info(info.clone()));
         self.router.set_serving(serving);
+        self.router.set_waits(self.delays.review(&waits, now.steady_ms));
     }
 
     /// Returns how many there were.

@@ -15,13 +15,14 @@
 //! | `spread`, `idle` | How many threads the load and the free cores call for |
 //! | `listener` | Accepting |
 //! | `limits` | Every bound, and why |
-//! | `stats` | What `INFO` shows |
+//! | `stats`, `delays` | What `INFO` shows, and whether clients are kept waiting |
 //! | `tls`, [`users`] | The certificate's files, and the users file |
 
 mod admission;
 mod bystanders;
 mod config;
 mod connection;
+mod delays;
 mod gateway;
 mod gauges;
 mod hellos;

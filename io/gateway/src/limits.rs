@@ -119,3 +119,8 @@ pub(crate) const ANONYMOUS_TIME_PER_TURN: Duration = Duration::from_millis(1);
 pub(crate) const CERTIFICATE_SKEW_MS: Millis = 60_000;
 /// How often the log sums up what was too frequent to log.
 pub(crate) const FLOOD_LINES: Rate = Rate { per_s: 1, burst: 1 };
+
+/// Clients are being kept waiting if over one request in a hundred has taken longer than this, in so many of the last seconds.
+pub const DELAYED_MS: u16 = 250;
+pub const DELAYED_SECONDS: usize = 6;
+pub const JUDGED_SECONDS: usize = 10;

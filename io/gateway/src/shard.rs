@@ -165,7 +165,7 @@ impl Shard {
                 let mut session = Session::new(&mut self.service);
                 session.set_address(address);
                 let mut connection = Connection::new(stream, session, self.service.now_ms);
-                connection.note_input(since_ms);
+                connection.note_event(since_ms, countersign_net::now().steady_ms);
                 self.slots.insert(connection);
             }
             Err(error) => tracing::debug!(%error, "could not watch a client's socket"),
@@ -220,7 +220,7 @@ impl Shard {
     pub fn note_time(&mut self, now_ms: Millis, since_ms: Millis) {
         self.service.now_ms = now_ms;
         for index in self.stirred.drain(..) {
-            self.slots.all[index].connection.iter_mut().for_each(|c| c.note_input(since_ms));
+            self.slots.all[index].connection.iter_mut().for_each(|c| c.note_event(since_ms, now_ms));
         }
         self.share_memory();
     }

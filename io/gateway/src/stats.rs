@@ -5,10 +5,12 @@ use std::fmt::{Display, Write};
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use countersign_resp::{CommandCount, Info};
+use countersign_resp::{CommandCount, Info, Tally};
 use countersign_router::{Counters, Router};
 use countersign_types::rate::Bucket;
+use countersign_types::spent::Phase;
 use countersign_types::wire::routers::Serving;
+use countersign_types::wire::waits::{BOUNDS_MS, Kind};
 use countersign_types::{Millis, Now, Role};
 use hdrhistogram::Histogram;
 use rustix::param::{clock_ticks_per_second, page_size};
@@ -90,7 +92,7 @@ impl Stats {
         router: &Router,
         serving: &Serving,
         gauges: &Gauges,
-        commands: &[(&str, CommandCount)],
+        (commands, waits): (&[(&str, CommandCount)], &Tally),
         now: Now,
     ) -> Info {
         let (shards, (routing, latencies)) = (gauges.total(), lock(&gauges.routing).clone());
@@ -204,7 +206,21 @@ impl Stats {
             info.field(format!("latency_percentiles_usec_{kind}"), percentiles.join(","))
                 .field(format!("latency_histogram_usec_{kind}"), buckets.join(","));
         }
+        info.section("Waitstats");
+        for kind in Kind::ALL {
+            for (bucket, sums) in waits.results[kind as usize].iter().enumerate().filter(|it| it.1.calls > 0)
+            {
+                let bound = BOUNDS_MS.get(bucket).map_or("inf".into(), u16::to_string);
+                let phases = Phase::ALL.map(|phase| format!("{}={}", phase.name(), sums.ms[phase as usize]));
+                info.field(
+                    format_args!("waits_ms_{}_{bound}", kind.name()),
+                    format_args!("calls={},{}", sums.calls, phases.join(",")),
+                );
+            }
+        }
         Info {
+            charter: Some(chain.charter().clone()),
+            date_offset_ms: now.unix_ms.wrapping_sub(now.steady_ms),
             server: server.0,
             sections: info.0,
             keys: router.cluster_keys(),

@@ -187,6 +187,7 @@ impl Thread {
         while let Some((tag, result)) = self.dispatcher.poll_encoded(now) {
             self.shard.prefetch(self.dispatcher.router.peek_done(PREFETCHED_RESULTS));
             if tag != UNOWNED_TAG {
+                self.shard.service.spent = self.dispatcher.spent();
                 self.shard.handle_result(tag, result);
             }
         }

@@ -101,8 +101,18 @@ pub fn digest(users: &[User]) -> Hash {
 /// The users as the command log records them. Every field is taken apart by name, so that no new right goes unrecorded.
 pub fn accounts(users: &[User]) -> Accounts {
     let account = |user: &User| {
-        let User { name, salt, password_hash, read_only, prefixes, add_only, write_once, delete_spans } =
-            user;
+        let User {
+            name,
+            salt,
+            password_hash,
+            read_only,
+            prefixes,
+            add_only,
+            write_once,
+            delete_spans,
+            background,
+            rate,
+        } = user;
         let verbs = match (read_only, add_only) {
             (true, _) => "read",
             (false, true) => "read and add",
@@ -114,6 +124,9 @@ pub fn accounts(users: &[User]) -> Accounts {
             if write_once.is_empty() { String::new() } else { format!(", only add under {write_once:?}") };
         let rights =
             format!("may {verbs} {keys}{once}{}", if *delete_spans { ", and delete spans" } else { "" });
+        let background = if *background { ", in the background" } else { "" };
+        let rate = rate.map(|rate| format!(", at {rate} keys a second")).unwrap_or_default();
+        let rights = format!("{rights}{background}{rate}");
         (name.clone(), Account { rights, password: Hash::of("recorded-password", &(salt, password_hash)) })
     };
     users.iter().map(account).collect()

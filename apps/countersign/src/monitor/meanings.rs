@@ -213,6 +213,14 @@ pub const NODES_SLOW: Meaning = Meaning {
     next: "Check their disks, and what else runs on their hosts. Drain any that stay slow.",
 };
 
+pub const CLIENTS_WAITING: Meaning = Meaning {
+    severity: Warning,
+    code: "clients-waiting",
+    effect: "Its slowest requests have been late for several seconds.",
+    data: (Safe, "No copy is missing on that account."),
+    next: "Send that router SLOWLOG GET and BUSIEST USERS. Mark a batch job's user as --background, or add capacity.",
+};
+
 pub const CELLS_FULL: Meaning = Meaning {
     severity: Warning,
     code: "cells-full",

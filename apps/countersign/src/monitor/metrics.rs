@@ -1,12 +1,16 @@
 //! A reading in Prometheus's text format. Labels hold only our own words and names from the charter, so no
 //! process can add series of its own. A figure that is not known to be current is left out.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use countersign_types::Role;
+use countersign_types::spent::Phase;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::wire::routers::Serving;
+use countersign_types::wire::waits::{BOUNDS_MS, BUCKETS, Kind, Waits};
 use prometheus::core::Collector;
+use prometheus::proto::{Bucket, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 
 use super::limits::MAX_VERSION_BYTES;
@@ -46,7 +50,7 @@ pub fn render(problems: &[Problem], current: Option<(&Reading, &Repair)>, own: &
         own.connections_dropped.load(Ordering::Relaxed),
     );
 
-    if let Some((Reading { overview, alerts, time_ms, .. }, repair)) = current {
+    if let Some((Reading { overview, alerts, time_ms, waits, .. }, repair)) = current {
         metrics.single("reading_timestamp_seconds", "When the approvers were asked", time_ms / 1000);
         if let Some(seconds) = repair.seconds_left {
             metrics.single(
@@ -58,6 +62,7 @@ pub fn render(problems: &[Problem], current: Option<(&Reading, &Repair)>, own: &
         metrics.cluster(overview);
         metrics.processes(overview);
         metrics.nodes(&overview.nodes);
+        metrics.waits(waits);
         let alerts = alerts.iter().filter(|alert| alert.evidence.is_some()).map(|alert| {
             let culprit = alert.culprit.clone().unwrap_or_default();
             ([word(&alert.kind), culprit, alert.accusation.to_string()], alert.count as f64)
@@ -69,7 +74,45 @@ pub fn render(problems: &[Problem], current: Option<(&Reading, &Repair)>, own: &
             alerts,
         );
     }
-    TextEncoder::new().encode_to_string(&metrics.0.gather()).expect("a registry gives only whole families")
+    let mut families = metrics.0.gather();
+    families.extend(current.and_then(|(reading, _)| histograms(&reading.waits)));
+    TextEncoder::new().encode_to_string(&families).expect("a registry gives only whole families")
+}
+
+/// A registry's histograms take one wait at a time, and these come as counts.
+fn histograms(waits: &BTreeMap<String, Waits>) -> Option<MetricFamily> {
+    let mut all = Vec::new();
+    for (name, waits) in waits {
+        for (kind, counted) in Kind::ALL.into_iter().zip(&waits.histograms) {
+            let through =
+                |buckets: usize| counted.counts[..buckets].iter().fold(0, |sum, &it| it.saturating_add(sum));
+            let bucket = |(at, bound_ms): (usize, u16)| {
+                let mut bucket = Bucket::default();
+                bucket.set_upper_bound(f64::from(bound_ms) / 1000.0);
+                bucket.set_cumulative_count(through(at + 1));
+                bucket
+            };
+            let label = |(name, value): (&str, &str)| {
+                let mut label = LabelPair::default();
+                label.set_name(name.into());
+                label.set_value(value.into());
+                label
+            };
+            let (mut metric, mut histogram) = (Metric::default(), Histogram::default());
+            histogram.set_bucket(BOUNDS_MS.into_iter().enumerate().map(bucket).collect());
+            histogram.set_sample_count(through(BUCKETS));
+            histogram.set_sample_sum(counted.sum_ms as f64 / 1000.0);
+            metric.set_label([("kind", kind.name()), ("name", name)].map(label).into());
+            metric.set_histogram(histogram);
+            all.push(metric);
+        }
+    }
+    let mut family = MetricFamily::default();
+    family.set_name("countersign_router_wait_seconds".into());
+    family.set_help("From when a router saw a request until its reply was ready".into());
+    family.set_field_type(MetricType::HISTOGRAM);
+    family.set_metric(all);
+    (!waits.is_empty()).then_some(family)
 }
 
 /// A version is its process's own text, so only what looks like one is passed on.
@@ -148,6 +191,15 @@ impl Metrics {
         each("router_certificate_expiry_timestamp_seconds", "When its certificate ends", |port| {
             Some(port.certificate_expires_unix_ms? as f64 / 1000.0)
         });
+    }
+
+    fn waits(&self, waits: &BTreeMap<String, Waits>) {
+        let samples = waits.iter().flat_map(|(name, waits)| {
+            Phase::ALL
+                .map(|it| ([name.clone(), it.name().into()], waits.slow_ms[it as usize] as f64 / 1000.0))
+        });
+        let help = "Where requests of over 10 ms have spent their time";
+        self.add("router_slow_seconds_total", help, ["name", "phase"], samples);
     }
 
     fn nodes(&self, nodes: &[NodeStatus]) {

@@ -29,6 +29,7 @@ mod server;
 mod spool;
 mod trend;
 mod view;
+mod waits;
 mod watch;
 mod webhook;
 

@@ -9,6 +9,7 @@ use countersign_gateway::users;
 use countersign_types::block::QUORUM;
 use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::wire::waits::Waits;
 use countersign_types::{Millis, Role, Standing};
 
 use super::limits::{CERTIFICATE_WARNING, FEED_BEHIND_MS, OLD_KEY_QUIET, STANDBY_BEHIND_MS, STUCK_LOCK_MS};
@@ -54,6 +55,8 @@ pub struct Reading {
     /// The approvers, racks and sites whose loss would stop failover.
     pub weak_points: Vec<String>,
     pub is_fenced: bool,
+    /// By router.
+    pub waits: BTreeMap<String, Waits>,
 }
 
 /// What to say in place of a reading that could not be taken.
@@ -78,6 +81,7 @@ impl Reading {
         let alerts = alerts::check(panel, &alerts)?;
         let (asked, time_ms) = (Instant::now(), countersign_net::now().unix_ms);
         let overview = Overview::ask_now(panel)?;
+        let waits = super::waits::ask(panel, &overview);
         let charter = panel.charter();
         let away = overview.nodes.iter().filter(|node| node.state == NodeState::Suspect);
         let holds = away
@@ -94,7 +98,18 @@ impl Reading {
         let is_down = |name: &str| overview.others.iter().any(|it| it.name == name && !it.live);
         let weak_points = super::failover::weak_points(charter, is_down);
         let (dead_after_ms, is_fenced) = (charter.limits.dead_after_ms, charter.seventh.is_fenced);
-        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms, holds, drained, weak_points, is_fenced })
+        Ok(Self {
+            asked,
+            time_ms,
+            overview,
+            alerts,
+            dead_after_ms,
+            holds,
+            drained,
+            weak_points,
+            is_fenced,
+            waits,
+        })
     }
 
     /// Why repair cannot go on, apart from the holds that operators chose.
@@ -122,6 +137,7 @@ impl Reading {
             problems.extend(conditions(&self.overview, &self.obstacles()));
             problems.extend(self.failover());
             problems.extend(router_faults(&self.overview, self.time_ms));
+            problems.extend(super::waits::problems(&self.waits));
         }
         let sound = self.alerts.iter().filter(|alert| alert.evidence.is_some());
         let unsound = self.alerts.iter().find(|alert| alert.evidence.is_none());
@@ -426,6 +442,7 @@ mod tests {
             drained: drained.iter().map(|&name| name.into()).collect(),
             weak_points: Vec::new(),
             is_fenced: false,
+            waits: BTreeMap::new(),
         };
         let problems = reading.problems(Recent { alerts_within: Duration::ZERO });
         problems.into_iter().filter(|it| it.confirmed).map(|it| (it.code, it.severity)).collect()

@@ -104,6 +104,14 @@ impl Panel {
         self.ask_these(&self.approvers(), question, STRAGGLER_GRACE)
     }
 
+    pub fn ask_some(
+        &mut self,
+        approvers: &[ProcessId],
+        question: Question,
+    ) -> Result<BTreeMap<ProcessId, Answer>> {
+        self.ask_these(approvers, question, STRAGGLER_GRACE)
+    }
+
     pub fn ask_one(&mut self, approver: ProcessId, question: Question) -> Result<Answer> {
         let answers = self.ask_these(&[approver], question, Duration::ZERO)?;
         answers.into_values().next().context("no answer came")

@@ -42,6 +42,10 @@ pub enum Feature {
     /// A merge draws a new window whenever the upper range can pay for one.
     MergesDraw,
 
+    /// Leaders say [where a request's time has gone](crate::wire::client::Outcome::Spent), and routers tell approvers how long
+    /// their clients [wait](crate::wire::waits).
+    Timing,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

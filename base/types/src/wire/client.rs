@@ -13,6 +13,7 @@ use crate::dispute::{Disclosure, Inquiry};
 use crate::feed::{Pulse, Stamp};
 use crate::seal::Confirmations;
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
+use crate::spent::AtNode;
 use crate::starts::Pairs;
 use crate::{ProcessId, RangeId, Version, codec};
 
@@ -267,6 +268,8 @@ pub enum Outcome {
     DoneAt(Reply, Confirmations, Stamped),
     /// The command could change data, and operators have fenced the cluster.
     Fenced,
+    /// This is no outcome. It comes just before that of an attempt which has taken the leader a millisecond or more.
+    Spent(AtNode),
 }
 
 /// A write's stamp, and its leader's pulse if that is of a later beat.

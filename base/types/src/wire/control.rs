@@ -100,6 +100,7 @@ pub enum Question {
     Ended,
     Roll(RollRequest),
     Running,
+    Waits,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,6 +134,8 @@ pub enum Answer {
     Running(BTreeMap<ProcessId, Running>),
     /// In place of `Status` while the dial turns, which it does only under version 7 of the rules.
     StatusAndDial(Box<Status>, DialStatus),
+    /// Of the routers that have lately been heard.
+    Waits(BTreeMap<ProcessId, super::waits::Waits>),
 }
 
 impl Answer {

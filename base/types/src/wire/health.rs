@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::history::{Parcel, ParcelId};
 use super::roll::Running;
 use super::routers::RouterReport;
+use super::waits::Waits;
 use crate::block::Head;
 use crate::disk::Lsn;
 use crate::dispute::Dispute;
@@ -157,6 +158,8 @@ pub enum HealthMessage {
     Unanswering(Vec<ProcessId>),
     /// From an approver whose disk is slow: what [`HealthMessage::Deposited`] says, but a crash may still take them.
     Held(Vec<ParcelId>),
+    /// From a router that serves clients to every approver, with its report.
+    Waits(Box<Waits>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

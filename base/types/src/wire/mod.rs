@@ -19,6 +19,7 @@ pub mod roll;
 pub mod routers;
 pub mod transactions;
 pub mod usual;
+pub mod waits;
 pub mod write;
 
 use serde::{Deserialize, Serialize};

@@ -196,6 +196,8 @@ kinds! {
     Forward::Hangup:      &[Router]   => DATA_PATH,   SMALL;
     Forward::Probe:       &[Router]   => &[Router],   SMALL;
     Forward::Echo:        &[Router]   => &[Router],   SMALL;
+
+    Health::Waits:        CLIENTS     => APPROVER,    SMALL;
 }
 
 impl MessageKind {

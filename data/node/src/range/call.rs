@@ -4,13 +4,15 @@ use countersign_kv as kv;
 use countersign_raft::Index;
 use countersign_types::command::{Command, Reply};
 use countersign_types::sessions::Ticket;
+use countersign_types::spent::{AtNode, Phase, Stopwatch};
 use countersign_types::transaction::Since;
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::wire::write::SealedWrite;
 use countersign_types::{Millis, Peer, ProcessId};
 
 use super::purge::Listed;
-use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
+use crate::env::Env;
+use crate::work::budget::{Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
 pub struct Call {
     pub from: Peer,
@@ -36,6 +38,7 @@ pub struct Call {
     pub listed: Option<Box<Listed>>,
     /// If it has had to wait for a lock.
     pub place: Option<Box<Place>>,
+    pub watch: Stopwatch,
 }
 
 /// A call's place among those that wait for locks. The least goes first.
@@ -54,10 +57,13 @@ impl Call {
         reply_room: u32,
         wanted: Wanted,
         command: Command,
-        budgets: &Budgets,
+        env: &Env,
     ) -> Self {
-        let class =
-            if loop_work(&command) <= budgets.step_work(Class::Light) { Class::Light } else { Class::Heavy };
+        let class = if loop_work(&command) <= env.budgets.step_work(Class::Light) {
+            Class::Light
+        } else {
+            Class::Heavy
+        };
         Self {
             from,
             ticket,
@@ -75,6 +81,7 @@ impl Call {
             fetched_page: 0,
             listed: None,
             place: None,
+            watch: Stopwatch::start(Phase::Node, env.clock.steady_ms),
         }
     }
 
@@ -94,6 +101,16 @@ impl Call {
     /// Whether it is a write without its seal, whose router asks only whether it would be taken.
     pub fn is_offer(&self) -> bool {
         self.sealed.as_ref().is_some_and(|write| write.tags.is_empty())
+    }
+
+    /// Where its time here has gone so far. A router times its leader only.
+    #[inline]
+    pub fn spent(&self, env: &Env) -> AtNode {
+        if self.wanted == Wanted::Opinion {
+            AtNode::default()
+        } else {
+            self.watch.at_node(env.clock.steady_ms)
+        }
     }
 
     pub fn cancels(&self) -> bool {

@@ -2,6 +2,8 @@
 
 use countersign_types::Millis;
 use countersign_types::encoded::EncodedCommand;
+use countersign_types::keys::group;
+use countersign_types::spent::Moment;
 
 use super::Outcome;
 use super::only_copy::destroy_what_they_read;
@@ -20,6 +22,8 @@ pub(crate) enum State {
     /// A large write that travels alone does not stay.
     Sent {
         may_bring_only_copy: bool,
+        first_tag: Box<[u8]>,
+        keys: u16,
     },
     /// It keeps a place in one lane for the command [across tags](super::across) that lies this far before it.
     Seat(u16),
@@ -40,7 +44,9 @@ pub(crate) struct Entry {
     pub(crate) job: Option<Box<Job>>,
     pub(crate) part: Option<Part>,
     pub(crate) name: Option<CommandId>,
+    /// How early it may have come, and when the router saw it.
     pub(crate) arrived_ms: Millis,
+    pub(crate) seen: Moment,
     /// The memory that it holds, and how much of that is for writing.
     pub(crate) bytes: u32,
     pub(crate) writing_bytes: u32,
@@ -87,6 +93,8 @@ pub struct Flight {
     /// Set once a batch has had to be divided. It doubles with each that runs, even if a command declines.
     pub(super) max_commands: u16,
     pub(super) is_repeat: bool,
+    /// An earlier try or step has had its result.
+    pub(crate) is_later: bool,
 }
 
 impl Flight {
@@ -123,7 +131,8 @@ impl Entry {
         let State::Command(command) = std::mem::take(&mut self.state) else { return None };
         // Without reads, any value in its reply is one that it has replaced. That spares most large writes the decoding.
         let may_bring_only_copy = command.values == 0 || destroy_what_they_read([&command]);
-        self.state = State::Sent { may_bring_only_copy };
+        self.state =
+            State::Sent { may_bring_only_copy, first_tag: group(command.key()).into(), keys: command.keys };
         Some(command)
     }
 

@@ -291,6 +291,7 @@ impl Lanes {
     #[inline]
     fn land(&mut self, front: usize) -> Flight {
         let flight = self[front].flight;
+        self[front].flight.is_later = true;
         self.values -= usize::from(flight.values);
         self.weight -= usize::from(flight.values.max(1));
         self.written_bytes -= flight.written_bytes as usize;

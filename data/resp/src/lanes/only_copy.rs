@@ -13,7 +13,7 @@ impl Lanes {
     #[cold]
     pub(crate) fn may_bring_only_copy(&self, front: usize) -> bool {
         match self[front].state {
-            State::Sent { may_bring_only_copy } => may_bring_only_copy,
+            State::Sent { may_bring_only_copy, .. } => may_bring_only_copy,
             _ => destroy_what_they_read(self.members(front).filter_map(|place| self[place].command())),
         }
     }

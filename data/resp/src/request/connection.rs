@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use countersign_types::Bytes;
 
 use super::table::{COMMANDS, CommandId, Entry};
-use super::{Credentials, LoginRequest, Mistake, Parsed, Request, data, quoted};
+use super::{Credentials, LoginRequest, Mistake, Parsed, Request, data, insight, quoted};
 use crate::frame::{Frame, Prepared, Protocol};
+use crate::insight::Look;
 use crate::limits::{MAX_CONFIG_PATTERNS, MAX_NAME_BYTES};
 use crate::parser::Arguments;
 use crate::user::DEFAULT_USER;
@@ -76,12 +77,17 @@ pub(super) fn client(mut arguments: Arguments) -> Parsed {
             b"lib-ver" => Ok(Request::Login(LoginRequest::Version(arguments.bytes()?))),
             other => Err(Mistake::refusal(format_args!("Unrecognized option {}", quoted(other)))),
         },
+        (b"list", _) => insight::clients(arguments),
+        (b"info", 0) => Ok(Request::Look(Look::OwnClient)),
         (b"tracking", 1..) => tracking(arguments),
         (b"caching", 1) => Ok(Request::Login(LoginRequest::Caching)),
-        (b"setname" | b"getname" | b"id" | b"setinfo" | b"tracking" | b"caching", _) => {
+        (b"setname" | b"getname" | b"id" | b"info" | b"setinfo" | b"tracking" | b"caching", _) => {
             Err(Mistake::arity(&format!("client|{}", subcommand.escape_ascii())))
         }
-        _ => Err(unknown_subcommand(&subcommand, "CLIENT SETNAME, GETNAME, SETINFO, ID and TRACKING")),
+        _ => Err(unknown_subcommand(
+            &subcommand,
+            "CLIENT SETNAME, GETNAME, SETINFO, ID, INFO, LIST and TRACKING",
+        )),
     }
 }
 
@@ -158,7 +164,7 @@ fn client_name(name: &[u8]) -> Parsed<Bytes> {
     Ok(Bytes::copy_from_slice(name))
 }
 
-fn unknown_subcommand(subcommand: &[u8], supported: &str) -> Mistake {
+pub(super) fn unknown_subcommand(subcommand: &[u8], supported: &str) -> Mistake {
     Mistake::refusal(format_args!("unknown subcommand {}. Supported: {supported}.", quoted(subcommand)))
 }
 

@@ -2,6 +2,7 @@
 
 mod connection;
 mod data;
+mod insight;
 mod snapshot;
 mod table;
 
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 use crate::frame::{Frame, Protocol};
 use crate::glob::Glob;
 use crate::info::Info;
+use crate::insight::Look;
 use crate::limits::{INFO_BYTES, MAX_QUOTED_BYTES};
 use crate::parser::Arguments;
 pub(crate) use table::CommandId;
@@ -45,6 +47,7 @@ pub(crate) enum Request {
     Login(LoginRequest),
     /// Names the sections wanted.
     Info(Vec<Bytes>),
+    Look(Look),
     Reset,
     Quit,
     /// A reply that is known already. A transaction queues it like any other command.
@@ -132,7 +135,8 @@ impl Request {
         match self.without_snapshot() {
             Request::Range { span, .. } => span.only_tag().is_none(),
             Request::Info(sections) => Info::asks_for_keys(sections),
-            Request::Purge(_) => true,
+            // Its reply may be long, so a pipeline has one at a time.
+            Request::Look(_) | Request::Purge(_) => true,
             Request::Scan { .. } | Request::CountKeys | Request::Watch(_) | Request::Snapshots(_) => true,
             _ => false,
         }

@@ -1,6 +1,6 @@
 //! Every command that routers know.
 
-use super::{Mistake, Parsed, Request, connection, data, quoted, snapshot};
+use super::{Mistake, Parsed, Request, connection, data, insight, quoted, snapshot};
 use crate::frame::Frame;
 use crate::parser::Arguments;
 
@@ -77,6 +77,8 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("readonly", 1, "fast", Keys::None, connection::no_effect),
     entry("readwrite", 1, "fast", Keys::None, connection::no_effect),
     entry("info", -1, "fast", Keys::None, |arguments| Ok(Request::Info(arguments.rest()))),
+    entry("slowlog", -2, "admin", Keys::None, insight::slowlog),
+    entry("busiest", -2, "admin", Keys::None, insight::busiest),
     entry("config", -2, "fast", Keys::None, connection::config),
     entry("command", -1, "fast", Keys::None, connection::command),
 ];

@@ -1,9 +1,11 @@
 //! Gives requests their replies, in order: when their results have come, or when their time has run out.
 
 use countersign_types::command::Reply;
+use countersign_types::spent::{Phase, Spent};
 use countersign_types::{Failure, Millis, encoded, prefetch};
 
 use super::Session;
+use super::shown::{Ending, note_reply};
 use crate::frame::{Frame, Protocol, TRY_AGAIN};
 use crate::job::Task;
 use crate::lanes::{Entry, State};
@@ -24,6 +26,7 @@ impl Session {
         self.login.tick(now_ms, self.has_paused(now_ms));
         self.logging.tick(now_ms);
         self.tick_pace(now_ms);
+        self.tick_card(service, now_ms);
         self.advance(service);
         self.logging.note_progress(&service.access, now_ms);
         while self.must_give_up(now_ms) {
@@ -40,6 +43,10 @@ impl Session {
         let oldest = self.lanes.answered;
         let awaits_log = self.logging.holds_first(self.lanes.number(oldest));
         let late = &mut self.lanes[oldest];
+        let rest = if has_left { Phase::Other } else { Phase::Queue };
+        if let Some(ending) = Ending::of(service, &self.login, late, (Spent::default(), rest)) {
+            ending.note(service, &self.login, late, true);
+        }
         let own =
             late.job.as_mut().and_then(|job| job.task.when_late(has_left, is_advancing, &service.cursors));
         let frame = own.unwrap_or_else(|| match late.part {
@@ -124,7 +131,7 @@ impl Session {
                 if let Some(length) =
                     encoded::string(&reply).map(<[u8]>::len).filter(|_| !entry.writes()) =>
             {
-                service.counts.record(entry.name, None, service.now_ms.saturating_sub(entry.arrived_ms));
+                note_reply(service, &self.login, entry, None);
                 self.output.open(&mut service.spare_buffers).push_string(reply.0, length);
                 return self.pass();
             }
@@ -146,7 +153,7 @@ impl Session {
     /// Ends the oldest request, whatever becomes of the parts that it has left.
     fn answer(&mut self, service: &mut Service, frame: Frame) {
         let entry = &self.lanes[self.lanes.answered];
-        service.counts.record(entry.name, Some(&frame), service.now_ms.saturating_sub(entry.arrived_ms));
+        note_reply(service, &self.login, entry, Some(&frame));
         let number = self.lanes.number(self.lanes.answered);
         let (protocol, is_whole, writes) = (entry.protocol, entry.part.is_none(), entry.writes());
         if writes {

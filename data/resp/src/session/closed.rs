@@ -16,6 +16,7 @@ pub struct Closed {
 
 impl Session {
     pub fn close(mut self) -> Closed {
+        self.drop_card();
         if !self.logging.outcomes.awaits_reply() {
             return Closed { session: None, denials: self.lanes.denials().collect() };
         }

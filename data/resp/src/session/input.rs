@@ -10,6 +10,7 @@ use countersign_kv::{MAX_COMMAND_BYTES, are_one_group};
 use countersign_types::Millis;
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::keys::MAX_KEY_BYTES;
+use countersign_types::spent::Moment;
 
 use super::{Session, Waiting, lanes_of};
 use crate::dependencies::{Cause, Tags};
@@ -68,6 +69,7 @@ impl Session {
         mut input: &'a [u8],
     ) -> &'a [u8] {
         let arrived_ms = self.input_began_ms(arrived_ms);
+        let seen = Moment::of(self.shown.seen_ms.unwrap_or(service.now_ms));
         self.note_input(service, input.len());
         let mut parser = std::mem::take(&mut self.parser);
         while !self.ending {
@@ -85,6 +87,7 @@ impl Session {
                 Ok(Some(arguments)) => {
                     self.pace.unfinished_ms.take_if(|_| self.transaction.buffered_bytes() == 0);
                     let command = arguments.command();
+                    self.shown.command = command;
                     if self.is_late_to_write(command, arrived_ms, service.now_ms) {
                         admission = Admission::Refuse;
                     }
@@ -93,7 +96,7 @@ impl Session {
                         && !self.login.would_cache
                         && command.is_some_and(CommandId::is_data);
                     if is_plain && self.admission(admission) == Admission::Refuse {
-                        self.refuse_unread(service, command, arrived_ms);
+                        self.refuse_unread(service, command, (arrived_ms, seen));
                         continue;
                     }
                     self.pace.note_request(arguments.sent_bytes());
@@ -101,7 +104,7 @@ impl Session {
                         && self.may_start(false)
                         && !self.order.dependencies.has_failures()
                         && self.order.dependencies.doubts.is_empty()
-                        && self.begin_plain(service, command, arguments.clone(), arrived_ms)
+                        && self.begin_plain(service, command, arguments.clone(), (arrived_ms, seen))
                     {
                         if self.is_paced() {
                             break;
@@ -149,8 +152,15 @@ impl Session {
             let bytes = size_of::<Waiting>() + bytes + request.extra_bytes();
             self.held.pending_bytes += bytes;
             let admission = if self.pace.is_overdue() { Admission::Refuse } else { admission };
-            let request =
-                Waiting { command, request, admission, arrived_ms, paced_ms: self.pace.paced_ms, bytes };
+            let request = Waiting {
+                command,
+                request,
+                admission,
+                arrived_ms,
+                seen,
+                paced_ms: self.pace.paced_ms,
+                bytes,
+            };
             if self.waiting.is_empty() && self.may_start(self.waits_for_all(&request.request)) {
                 self.begin(service, request, false);
             } else {
@@ -192,13 +202,13 @@ impl Session {
         service: &Service,
         name: Option<CommandId>,
         mut words: Arguments,
-        arrived_ms: Millis,
+        (arrived_ms, seen): (Millis, Moment),
     ) -> bool {
         let allows = |key: &[u8], writes| {
             key.len() <= MAX_KEY_BYTES && self.login.allows_as_it_is(service, key, writes)
         };
         let protocol = self.login.protocol;
-        let entry = |part| Entry { name, part, arrived_ms, protocol, ..Entry::default() };
+        let entry = |part| Entry { name, part, arrived_ms, seen, protocol, ..Entry::default() };
         match (name, words.next().map(|_| words.len())) {
             (Some(CommandId::GET), Some(1)) | (Some(CommandId::SET), Some(2))
                 if let (Some(key), value) = (words.next(), words.next())
@@ -226,14 +236,19 @@ impl Session {
         true
     }
 
-    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
+    fn refuse_unread(
+        &mut self,
+        service: &mut Service,
+        command: Option<CommandId>,
+        (arrived_ms, seen): (Millis, Moment),
+    ) {
         service.refused += 1;
         service.counts.record(command, Some(&Frame::Overloaded), 0);
         if let Some(Entry { state: State::Unread(count), bytes, .. }) = self.lanes.last_unanswered() {
             (*count, *bytes) = (*count + 1, *bytes + OVERLOADED.len() as u32);
             self.held.pending_bytes += OVERLOADED.len();
         } else {
-            self.push(Entry { state: State::Unread(1), arrived_ms, ..Entry::default() }, 0);
+            self.push(Entry { state: State::Unread(1), arrived_ms, seen, ..Entry::default() }, 0);
         }
         if command.is_some_and(CommandId::writes) {
             self.fail_at_start(Admission::Refuse, Tags::All, Cause::Other);

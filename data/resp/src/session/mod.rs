@@ -15,6 +15,7 @@
 //! | `logging` | Holds a write until the access log has its lines |
 //! | `pace`, `room` | Decides how much to read, to send and to keep |
 //! | `answer`, `output` | Gives the replies, in order and in time |
+//! | `shown` | Keeps what operators can see up to date |
 //! | `closed` | Takes the results that come after the connection has gone |
 
 mod answer;
@@ -27,6 +28,7 @@ mod pace;
 mod parts;
 mod rights;
 pub(crate) mod room;
+mod shown;
 mod start;
 
 use std::collections::VecDeque;
@@ -36,6 +38,7 @@ use std::net::SocketAddr;
 use countersign_types::command::Command;
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::snapshot::SnapshotId;
+use countersign_types::spent::{Moment, Phase, Spent};
 use countersign_types::{Failure, Millis, keys};
 use smallvec::{SmallVec, smallvec};
 
@@ -59,6 +62,7 @@ use order::Order;
 use output::Output;
 use pace::Pace;
 use parts::{Parts, Scattering};
+use shown::{Ending, Shown};
 use start::Start;
 
 /// Roughly what an entry costs with its buffer, beyond its keys and values.
@@ -70,6 +74,7 @@ struct Waiting {
     request: Request,
     admission: Admission,
     arrived_ms: Millis,
+    seen: Moment,
     /// The session's, when it arrived.
     paced_ms: Millis,
     bytes: usize,
@@ -120,13 +125,17 @@ pub struct Session {
     pace: Pace,
     held: Held,
     output: Output,
+    shown: Shown,
     /// Set by `QUIT`, a protocol error or the end of its last transaction, after which input is ignored.
     ending: bool,
 }
 
 impl Session {
     pub fn new(service: &mut Service) -> Self {
+        let mut shown = Shown::default();
+        shown.connected_ms = service.now_ms;
         Self {
+            shown,
             parser: Parser::default(),
             login: Login::new(service.next_connection_id()),
             transaction: Transaction::default(),
@@ -196,7 +205,13 @@ impl Session {
         let clock_ms = self.deadline_clock(service.now_ms);
         let mut failed = Vec::new();
         self.lanes.room_bytes = self.room_bytes();
+        let spent = match (service.spent, self.lanes[self.lanes.place(ticket.0)].flight.is_later) {
+            (Some(spent), is_later) => (spent, if is_later { Phase::Retries } else { Phase::Queue }),
+            (None, _) => (Spent::default(), Phase::Other),
+        };
         let flight = self.lanes.settle(ticket, result, &mut |number, entry, result| {
+            let spent = if entry.has_left { spent } else { (Spent::default(), Phase::Queue) };
+            let (ending, has_failed) = (Ending::of(service, &self.login, entry, spent), result.is_err());
             if let (Err(failure), true) = (&result, entry.writes()) {
                 failed.extend(Cause::of(failure).map(|cause| (number, cause)));
             }
@@ -209,6 +224,9 @@ impl Session {
             entry.bytes = before.saturating_add(bytes as u32);
             self.held.pending_bytes += (entry.bytes - before) as usize;
             absorb(service, entry, result, clock_ms);
+            if let Some(ending) = ending.filter(|_| !entry.is_open()) {
+                ending.note(service, &self.login, entry, has_failed);
+            }
             if let State::Done(replies @ Frame::Array(_)) = &entry.state {
                 failed.extend(replies.cause().map(|cause| (number, cause)));
             }
@@ -323,14 +341,14 @@ impl Session {
 
     fn begin(&mut self, service: &mut Service, next: Waiting, has_waited: bool) {
         let arrived_ms = next.began_ms(self.pace.paced_ms);
-        let Waiting { command: name, request, admission, bytes, .. } = next;
+        let Waiting { command: name, request, admission, bytes, seen, .. } = next;
         let admission = self.admission(admission);
         self.order.dependencies.count_start();
         self.order.running_alone = request.runs_alone();
         self.starting = Starting { command: name, admission, has_waited, ..Starting::default() };
         let start = self.start(service, request);
         let (denial, snapshot) = (self.starting.denial.take(), self.starting.snapshot);
-        let entry = Entry { name, arrived_ms, protocol: self.login.protocol, ..Entry::default() };
+        let entry = Entry { name, arrived_ms, seen, protocol: self.login.protocol, ..Entry::default() };
         let is_refused = admission == Admission::Refuse && !matches!(start, Start::Done(_));
         service.refused += u64::from(is_refused);
         self.held.pending_bytes -= bytes;
@@ -350,7 +368,8 @@ impl Session {
                 }
             }
             Start::Scatter(scatter) => {
-                let scattering = Scattering { scatter, name, arrived_ms, snapshot, bytes, is_revoked: false };
+                let scattering =
+                    Scattering { scatter, name, arrived_ms, seen, snapshot, bytes, is_revoked: false };
                 self.begin_scattering(service, entry, scattering);
             }
             Start::Send(command, task, writes) => {

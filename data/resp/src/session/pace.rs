@@ -54,7 +54,7 @@ pub(super) struct Pace {
     pub(super) was_deep: bool,
     pub(super) paced_ms: Millis,
     /// When input last came, and when output last left.
-    read_ms: Millis,
+    pub(super) read_ms: Millis,
     written_ms: Millis,
     /// When the time of the newest request began, with its first byte.
     pub(super) newest_ms: Millis,

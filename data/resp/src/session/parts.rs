@@ -2,6 +2,7 @@
 
 use countersign_types::Millis;
 use countersign_types::snapshot::SnapshotId;
+use countersign_types::spent::Moment;
 
 use super::{Admission, Session, encode, lane_of};
 use crate::dependencies::Tags;
@@ -24,6 +25,7 @@ pub(super) struct Scattering {
     pub(super) scatter: Scatter,
     pub(super) name: Option<CommandId>,
     pub(super) arrived_ms: Millis,
+    pub(super) seen: Moment,
     pub(super) snapshot: Option<SnapshotId>,
     pub(super) bytes: usize,
     pub(super) is_revoked: bool,
@@ -48,7 +50,7 @@ impl Session {
     pub(super) fn scatter(&mut self, service: &Service) {
         while self.parts.scattering.is_some()
             && self.lanes.unanswered().len() < MAX_PARTS
-            && let Some(Scattering { scatter, name, arrived_ms, snapshot, is_revoked, .. }) =
+            && let Some(Scattering { scatter, name, arrived_ms, seen, snapshot, is_revoked, .. }) =
                 self.parts.scattering.as_deref_mut()
             && let Some((part, command)) = scatter.next_part()
         {
@@ -57,6 +59,7 @@ impl Session {
             let entry = Entry {
                 name,
                 arrived_ms,
+                seen: *seen,
                 protocol,
                 lane,
                 part: Some(part),

@@ -17,6 +17,7 @@ impl Session {
     /// running alone or unguarded.
     pub fn check_login(&mut self, service: &mut Service) {
         let Some(old) = self.login.follow_users(service) else { return };
+        self.write_card(service);
         self.transaction.authorize_again(self.login.user.as_deref());
         if !self.login.user.as_ref().is_some_and(|new| new.covers(&old)) {
             self.revoke_unsent();

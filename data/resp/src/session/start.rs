@@ -76,11 +76,14 @@ impl Session {
             Request::Quit => Ok(Start::Done(Frame::OK)),
             Request::Reset => {
                 self.login.reset();
+                self.drop_card();
                 self.transaction.discard();
                 Ok(Start::Done(Frame::Status("RESET")))
             }
             Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
-                self.login.handle(service, request).map(Start::Done)
+                let reply = self.login.handle(service, request);
+                self.write_card(service);
+                reply.map(Start::Done)
             }
             Request::Login(_) => Err(not_in_transaction()),
             request if self.transaction.is_open() => self.start_in_transaction(service, request),
@@ -116,6 +119,7 @@ impl Session {
             }
             Request::Constant(frame) => self.login.user().map(|_| Start::Done(frame)),
             Request::Info(sections) => self.start_count(service, Some(sections)),
+            Request::Look(look) => self.show(service, look).map(Start::Done),
             Request::Unwatch => {
                 self.login.user()?;
                 self.transaction.discard();

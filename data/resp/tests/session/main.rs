@@ -6,6 +6,7 @@ mod commands;
 mod connecting;
 mod failures;
 mod greed;
+mod insight;
 mod known_issues;
 mod listing;
 mod own_replies;

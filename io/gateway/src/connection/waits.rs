@@ -13,6 +13,8 @@ pub(super) struct Waits {
     backlog: Option<(Millis, u64)>,
     /// Since when the session has had room for that input, so that only the router has kept it waiting.
     pub(super) ready_ms: Option<Millis>,
+    /// The turn whose event began that wait. The input may have come while the loop slept, or just then.
+    seen_ms: Millis,
     /// How many bytes had come when that wait was last found to have left them no time.
     late_bytes: u64,
 }
@@ -36,9 +38,18 @@ impl Connection {
         self.waits.ready_ms = self.has_room_for_input().then(|| self.waits.ready_ms.unwrap_or(since_ms));
     }
 
+    /// The same for an event of this turn.
+    pub fn note_event(&mut self, since_ms: Millis, now_ms: Millis) {
+        if self.waits.ready_ms.is_none() {
+            self.waits.seen_ms = now_ms;
+        }
+        self.note_input(since_ms);
+    }
+
     /// What becomes of the next input, and when its time began.
     pub(super) fn date_input(&mut self, offered: Admission, now_ms: Millis) -> (Admission, Millis) {
         let ready_ms = self.waits.ready_ms.take().unwrap_or(now_ms);
+        self.session.note_seen(ready_ms.max(self.waits.seen_ms));
         let (since_ms, before) = *self.waits.backlog.get_or_insert((now_ms, self.stream.delivered_bytes()));
         if self.session.is_too_late(ready_ms, now_ms) {
             self.waits.late_bytes = self.stream.arrived_bytes().unwrap_or(u64::MAX);

@@ -290,8 +290,12 @@ impl World<'_> {
         }
         let message: Message = match message {
             Message::Client(ClientMessage::Responses { head, responses }) => {
-                let responses =
-                    responses.iter().map(|response| self.twist_response(liar, response)).collect();
+                let is_outcome = |it: &Response| !matches!(it.outcome, Outcome::Spent(_));
+                let responses = responses
+                    .iter()
+                    .filter(is_outcome)
+                    .map(|response| self.twist_response(liar, response))
+                    .collect();
                 ClientMessage::Responses { head, responses }.into()
             }
             Message::Replica(ReplicaMessage::Notes { head, starts, notes, beat }) => {

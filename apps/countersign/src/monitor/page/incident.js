@@ -34,6 +34,7 @@ const SERVICE = [
   ["no-users", "critical", "Some cannot log in"],
   ["router-full", "warning", "Some cannot connect"],
   ["no-leader", "warning", "Some requests wait"],
+  ["clients-waiting", "warning", "Some requests wait"],
   ["nodes-slow", "warning", "Served, perhaps slowly"],
 ];
 

@@ -14,6 +14,7 @@ mod reordered;
 mod replies;
 mod room;
 mod snapshots;
+mod timing;
 mod together;
 
 use countersign_types::command::{Command, Fault, Op, Reply, Step, StepKind, Value, Write};
