@@ -114,19 +114,19 @@ class Steps(Machine):
             os.environ.update({name: value} if value else {})
         self.say(*settings)
 
-    def fill(self) -> None:
-        """Writes every key."""
+    def fill(self, seconds: str = "150") -> None:
+        """[SECONDS]. Writes every key, within that time."""
         began, errors = self.meet()[0], "preloaded"
         if self.is_router:
             share = ("--part", self.it.router_machines.index(self.me) + 1, "--parts", self.it.routers)
             flags = ("--keys", self.it.keys, "--preload", "--duration=0s", "--connections=128")
-            errors = self.bench(*flags, *share, timeout=150)[1]
+            errors = self.bench(*flags, *share, timeout=int(seconds))[1]
             self.note("fill", errors=errors)
-        at, sums = self.meet(150, {"unfilled": int("preloaded" not in errors)})
+        at, sums = self.meet(int(seconds), {"unfilled": int("preloaded" not in errors)})
         self.say(f"filled in {at - began:.0f} s, but for {sums['unfilled']} parts")
 
     def trial(self, rate: str, seconds: str = "8", workload: str = "") -> None:
-        """RATE[:SECONDS[:WORKLOAD]]. The rate `peak` is a closed loop."""
+        """RATE[:SECONDS[:WORKLOAD]]. The rate `peak` is a closed loop, and `1400+100` adds transfers."""
         name, start, length = self._open_window(f"{rate} {workload}".strip(), seconds)
         threads = [
             in_thread(self.count_links, name, start - 0.5, start + length - 0.3),
@@ -185,21 +185,16 @@ class Steps(Machine):
             "read back", dict(self.meet(60, json.loads(lines[-1]) if lines else {"unread": 1})[1])
         )
 
-    def snapshots(self, count: str) -> None:
-        """COUNT. Times so many snapshots."""
+    def snapshots(self, count: str, rest: str = "4") -> None:
+        """COUNT[:REST]. Times so many snapshots beside the next steps, with seconds of rest before and after each."""
+
+        def make() -> None:
+            words = (self.kit / "snapshot_pause.py", "make", "--dir", self.data, "--count", count)
+            for line in output(sys.executable, *words, "--rest", rest, timeout=180)[0].splitlines():
+                self.note("snapshot", **json.loads(line))
+
         if self.me == self.it.router_machines[0]:
-            words = (
-                self.kit / "snapshot_pause.py",
-                "make",
-                "--dir",
-                self.data,
-                "--count",
-                count,
-                "--rest",
-                1,
-            )
-            print(output(sys.executable, *words, timeout=180)[0], flush=True)
-        self.meet(180)
+            in_thread(make)
 
     def down(self) -> None:
         """Ends the product, and keeps the gist of its logs and profiles."""

@@ -20,6 +20,7 @@ from record import BARRIER_PORT, STEP, Json, Layout, append, read, step_of
 
 ROLES = {"n": "node", "a": "approver", "c": "coordinator", "router": "router"}
 ROUTER_PORT = 6380
+KINDS = ("load", "single", "transfers")
 INFO = re.compile(
     r"^(commands_routed|attempts|reads_asked_again|reads_through_log|redirects|timeouts|failed_\w+|nodes_lost"
     r"|total_error_replies|messages_forwarded|forwarders_left|errorstat_\w+):(?:count=)?(\d+)",
@@ -215,7 +216,10 @@ class Machine:
         return output(self.kit / "generator", "bench", *target, "--skew", "0.775", *flags, timeout=timeout)
 
     def load(self, name: str, rate: str, start: int, seconds: int, workload: str = "") -> Counter[str]:
-        """The load, and beside it a probe whose requests go one at a time. Returns counts for `report`."""
+        """The load, and beside it a probe whose requests go one at a time. Returns counts for `report`.
+
+        What follows a plus sign in the rate is that of transfers.
+        """
         counts, routed = Counter[str](), self.router_counts()
         plain = ("--loaded", "--keys", self.it.keys)
 
@@ -236,14 +240,21 @@ class Machine:
             kept = ("served", "unsent", "wrong", "errors", "last_error", "examples")
             return self.note(kind, name=name, intervals=intervals, **{field: result[field] for field in kept})
 
+        def pace(rate: str) -> tuple[object, ...]:
+            return () if rate == "peak" else ("--rate", int(float(rate) * 1000) // self.it.routers)
+
         if self.is_router:
             probe = ("--rate=200", "--one-by-one", "--threads=1", "--connections=400")
-            single = in_thread(generate, "single", *plain, *probe)
-            pace = () if rate == "peak" else ("--rate", int(float(rate) * 1000) // self.it.routers)
-            # Each generator keeps books of its own, with 32 bytes for each account.
-            keys = ("--workload", workload, "--keys", self.it.keys // 5) if workload else plain
-            generate("load", *keys, *pace, "--connections", os.environ.get("CONNECTIONS", 1000))
-            single.join()
+            beside = [in_thread(generate, "single", *plain, *probe)]
+            rate, _, transfers = rate.partition("+")
+            accounts = ("--keys", self.it.accounts)
+            if transfers:
+                flags = ("--workload=transfers", "--reads=0", "--one-by-one", "--connections=1000")
+                beside.append(in_thread(generate, "transfers", *flags, *accounts, *pace(transfers)))
+            keys = ("--workload", workload, *accounts) if workload else plain
+            generate("load", *keys, *pace(rate), "--connections", os.environ.get("CONNECTIONS", 1000))
+            for thread in beside:
+                thread.join()
             self.note("routed", name=name, counts=self.router_counts() - routed)
         return counts
 
@@ -252,7 +263,7 @@ class Machine:
         steps = [(*key.partition(".")[::2], count) for key, count in sums.items()]
         times = (
             f"{kind} {quantiles({step: count for own, step, count in steps if own == kind})}"
-            for kind in ("load", "single")
+            for kind in KINDS
         )
         trouble = {field: sums[field] for field in ("errors", "wrong", "broken") if sums[field]}
         self.say(name, f"{sums['served'] / seconds / 1000:.0f}k", *times, trouble or "")

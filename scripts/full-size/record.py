@@ -38,6 +38,8 @@ class Layout:
     controls: int = 6
     ranges: int = 180_000
     keys: int = 20_000_000
+    # Of transfers. Each generator keeps books of its own, with 32 bytes for each.
+    accounts: int = 4_000_000
 
     @staticmethod
     def of(kit: Path) -> "Layout":

@@ -5,12 +5,13 @@ Pairs of times are p50/p99 in ms. Triples are for half, nine tenths and the last
 """
 
 import argparse
+import itertools
 import json
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from machine import quantiles
+from machine import KINDS, quantiles
 from record import Json
 from records import BUSY, PRODUCT, Records, Span, add, cores, spread
 
@@ -22,12 +23,12 @@ def trials(run: Records) -> None:
     """Each steady load."""
     for window in (each for each in run.windows if "lost" not in each):
         name, span = window["name"], (window["start"], window["start"] + window["seconds"])
-        parts = run.named("load", name) + run.named("single", name)
+        parts = [each for kind in KINDS for each in run.named(kind, name)]
         rate = sum(each["served"] for each in run.named("load", name)) / window["seconds"] or 1
         it = run.usage(run.it.machines, span)
         counts = (f"{sum(each.get(n, 0) for each in parts)} {n}" for n in ("errors", "unsent", "wrong"))
         print(f"{name}: {rate / 1000:.0f}k;", ", ".join(counts))
-        for kind in ("single", "load"):
+        for kind in (kind for kind in KINDS if run.named(kind, name)):
             times = (quantiles(run.latencies(kind, name, ways=ways)[0]) for ways in WAYS)
             print("    {}: {}; reads {}, writes {}".format(kind, *times))
         print(f"    {it['net', run.device + '.out'] / rate:.2f} packets: {run.links(name, rate)}")
@@ -81,7 +82,7 @@ class Loss:
     def clients(self, title: str, times: Span) -> None:
         run, span = self.run, (self.cut + times[0], self.cut + times[1])
         print(f"  {title}, {times[0]:.1f} to {min(times[1], self.end - self.cut):.1f}:")
-        for kind in ("load", "single"):
+        for kind in (kind for kind in KINDS if run.named(kind, self.name)):
             counts, errors = run.latencies(kind, self.name, span)
             writes = quantiles(run.latencies(kind, self.name, span, ("writes",))[0])
             worst = quantiles(counts, (0.5, 0.99, 1))
@@ -109,7 +110,7 @@ class Loss:
         print("  failed by second:", {at: count for at, count in failed.items() if count})
         singles = (quantiles(run.latencies("single", self.name, seconds[at])[0]) for at in seconds if at < 30)
         print(f"  single by second, from {min(seconds)}:", *singles)
-        loads = run.named("load", self.name)
+        loads = [each for kind in KINDS for each in run.named(kind, self.name)]
         print("  never sent:", sum(it["unsent"] for it in loads), "wrong:", sum(it["wrong"] for it in loads))
         print("  routers:", dict(add(each["counts"] for each in run.named("routed", self.name))))
         for kind in ("written", "read"):
@@ -138,6 +139,17 @@ def losses(run: Records) -> None:
             Loss(run, window).tell()
 
 
+def snapshots(run: Records) -> None:
+    """Each snapshot, and how clients fared meanwhile."""
+    for each in run.all["snapshot"]:
+        span = (each["sent_ms"] / 1000 - 0.5, each["answered_ms"] / 1000 + 0.5)
+        print(f"{each['reply']} after {each['answered_ms'] - each['sent_ms']} ms")
+        for window, kind in itertools.product(run.windows, KINDS):
+            counts, errors = run.latencies(kind, window["name"], span)
+            if counts or errors:
+                print(f"    {window['name']}, {kind}: {errors} failed, {quantiles(counts, (0.5, 0.99, 1))}")
+
+
 def profiles(run: Records) -> None:
     """Where one machine of each role spent each trial."""
     for each in run.all["profile"]:
@@ -145,7 +157,7 @@ def profiles(run: Records) -> None:
 
 
 def main() -> None:
-    views = {view.__name__: view for view in (trials, losses, profiles)}
+    views = {view.__name__: view for view in (trials, losses, snapshots, profiles)}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(f"{name}: {view.__doc__}" for name, view in views.items()),
