@@ -312,6 +312,7 @@
 - [Reading the newest code, and staging what it suggested](measurements/reading-the-newest-code.md). No acknowledged write was lost and no value was wrong in 97,752 payments and 302 snapshots under 52 faults. A payment could get another client's `TAGFULL`, which is fixed. A resent `SNAPSHOT CREATE` leaves a snapshot open.
 - [What reads cost after reads across tags were rebuilt](measurements/reads-again.md). Payments are level with `5afc9e75` again. Mixed traffic is still a third below it, and the target of twice is missed by far.
 - [Routers that start under load](measurements/routers-that-start-under-load.md). No request failed in 16 starts on one machine. The failures at 450 nodes came while warm routers failed requests too, so they show no fault of a start.
+- [A rack's loss with real bytes](measurements/runs-with-real-bytes.md). Not run yet.
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)
@@ -331,6 +332,7 @@
 - [Two tests that raced with placement](measurements/two-tests-that-raced.md). Each failed once in a whole run of the checks, because the coordinator did something legal that the test had not allowed for. One needed another set-up, and the other had found a bug.
 - [Upgrading from format 5, and installing](measurements/upgrading-from-format-5.md). Someone who wrote none of the code followed the changelog, killed `5afc9e75` in mid-action, ran the fixed bugs' long scripts and installed the program. Nothing acknowledged was lost. One fixed bug had come back.
 - [What the fixes cost in speed](measurements/what-the-fixes-cost.md). In a sound cluster, any loss against the last release is within the spread of our runs. One series had payments 7% lower, and a later one had them level.
+- [Where requests wait, on 450 nodes](measurements/where-requests-wait.md). Not run yet.
 - [Where this round's speed went](measurements/where-the-speed-went.md). Each suspect was switched off by itself. Atomic `MGET` cost the most, then reads that wait for owed writes, then two syncs in a row. Most of the loss is waiting, and not work.
 
 ## Bugs: backups
