@@ -19,7 +19,7 @@ from record import Layout
 HERE = Path(__file__).resolve().parent
 
 
-def make_bed(folder: Path, it: Layout) -> None:
+def make_bed(folder: Path, it: Layout, more: list[str]) -> None:
     """With the `testbed` of the build in that folder, so that each build gets its own defaults."""
     # Nodes are dealt to hosts and to racks in turn, so this order gives each machine nodes of one rack.
     hosts = [place % it.racks * it.per_rack + place // it.racks for place in it.node_machines]
@@ -40,7 +40,7 @@ def make_bed(folder: Path, it: Layout) -> None:
             "router-hosts": ",".join(map(it.name, it.router_machines)),
             "control-hosts": ",".join(map(it.name, it.control_machines)),
         }
-        words = [f"--{flag}={value}" for flag, value in flags.items()]
+        words = [f"--{flag}={value}" for flag, value in flags.items()] + more
         subprocess.run([folder / "countersign", "testbed", *words], check=True, stdout=subprocess.DEVNULL)
         with tarfile.open(folder / "bed.tgz", "w:gz") as pack:
             pack.add(Path(scratch, "bed"), "bed")
@@ -52,6 +52,7 @@ def main() -> None:
     parser.add_argument("prefix")
     parser.add_argument("builds", nargs="+", metavar="NAME=PROGRAM", help="the first also makes every load")
     parser.add_argument("--skeleton", type=Path, help="the program of that name, built")
+    parser.add_argument("--testbed", action="append", default=[], metavar="FLAG", help="for that command")
     sizes = {name: value for name, value in asdict(Layout("")).items() if name != "prefix"}
     for name, value in sizes.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=value, help=f"default: {value}")
@@ -67,7 +68,7 @@ def main() -> None:
     for name, program in (build.split("=", 1) for build in options.builds):
         (kit / name).mkdir()
         shutil.copy(program, kit / name / "countersign")
-        make_bed(kit / name, layout)
+        make_bed(kit / name, layout, options.testbed)
     (kit / "generator").symlink_to(Path(options.builds[0].partition("=")[0], "countersign"))
 
 
