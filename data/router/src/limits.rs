@@ -27,6 +27,13 @@ pub const OPINION_MS: Millis = 30;
 pub const MAX_OPINION_MS: Millis = 600;
 /// Two copies answer at different moments, so a write can come between them. They are asked this many times in all.
 pub const READ_TRIES: u8 = 4;
+/// One miss is usual for a key that is being written. After a second, its later reads go in convoys for this long.
+pub const CONTESTED_MISSES: u8 = 2;
+pub const LOGGED_KEY_MS: Millis = 1_000;
+/// No read waits longer for the convoy ahead, so that two slow ones in a row still meet a deadline.
+pub const CONVOY_WAIT_MS: Millis = 100;
+/// Each turn looks at them all. A few keys are enough to fill a node, and those are the first to miss.
+pub const MAX_CONVOYS: usize = 128;
 /// A read takes a confirmation of any of its last so many attempts. A false confirmation costs a MAC for each.
 pub const KEPT_CHALLENGES: usize = 32;
 /// A node that is being sent reads is asked for a new lease this long before the last ends. So a busy link needs no

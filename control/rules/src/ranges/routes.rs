@@ -151,7 +151,8 @@ impl Routes {
 
 #[test]
 fn routes_agree_with_a_sorted_list_after_any_five_changes() {
-    let ranges = Vec::from_iter((b'a'..=b'f').map(|key| Range { start: [key][..].into(), ..Range::default() }));
+    let ranges =
+        Vec::from_iter((b'a'..=b'f').map(|key| Range { start: [key][..].into(), ..Range::default() }));
     for changes in 0..6_u32.pow(5) {
         let (mut routes, mut sorted) = (Routes::default(), Vec::new());
         for id in (0..6).chain((0..5).map(|step| changes / 6_u32.pow(step) % 6)).map(RangeId) {

@@ -13,7 +13,9 @@ use countersign_types::wire::health::Lease;
 use countersign_types::{Millis, Now, ProcessId};
 
 use crate::Router;
-use crate::limits::{LARGE_BYTES, MAX_OPINION_MS, MAX_STRETCH_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES};
+use crate::limits::{
+    CONTESTED_MISSES, LARGE_BYTES, MAX_OPINION_MS, MAX_STRETCH_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES,
+};
 use crate::reads::leases::Cover;
 use crate::reads::tally::{Agreement, Count};
 use crate::table::Stage;
@@ -165,15 +167,20 @@ impl Router {
         let (leader, hops, reads) =
             (pending.tally.claimant(), pending.hops, 1 + pending.sharers.len() as u64);
         pending.awaits_opinions = false;
-        if pending.tally.start_over() < tries {
+        let misses = pending.tally.start_over();
+        if misses < tries {
             self.counters.reads_asked_again += reads;
         } else {
             pending.wanted = Wanted::Agreed;
             self.counters.reads_through_log += reads;
         }
+        let is_contested = misses >= CONTESTED_MISSES && pending.tally.was_owed();
         // Otherwise another attempt is already on its way.
         if leader.is_some_and(|leader| pending.stage == Stage::Sent(leader)) {
             self.dispatch(now, number, hops);
+        }
+        if is_contested {
+            self.begin_convoy(now, number);
         }
     }
 }

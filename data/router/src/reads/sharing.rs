@@ -27,26 +27,32 @@ impl Router {
         if command.form != Form::Get {
             return false;
         }
-        let (hash, next) =
-            (foldhash::fast::FixedState::default().hash_one(command.key()), self.table.next_number());
+        let (hash, next) = (hash_of(command), self.table.next_number());
         let (mark, latest) = &mut self.latest_reads.0[(hash >> u16::BITS) as usize % SHARED_KEYS];
-        let (number, bytes) =
-            (next.wrapping_sub((next as u16).wrapping_sub(*latest).into()), charge(command));
-        if *mark == hash as u16
-            && number >= self.flushed
+        let recent = next.wrapping_sub((next as u16).wrapping_sub(*latest).into());
+        let recent = (*mark == hash as u16 && recent >= self.flushed).then_some(recent);
+        let (waiting, bytes) = (self.convoys.waiting(hash), charge(command));
+        if let Some(number) = waiting.or(recent)
             && let Some(first) = self.table.get_mut(number)
-            && let Stage::Queued(node) = first.stage
+            && (waiting.is_some() || matches!(first.stage, Stage::Queued(_)))
             && !first.has_left
             && first.bytes + bytes <= SHARED_BYTES
             && first.deadline_ms <= deadline_ms
             && *first.command == **command
         {
             // It is charged as if it were sent, since its client needs as much room for the reply.
-            self.links[node][first.size].held_bytes += bytes;
+            if let Stage::Queued(node) = first.stage {
+                self.links[node][first.size].held_bytes += bytes;
+            }
             self.table.share(number, tag, bytes);
             return true;
         }
         (*mark, *latest) = (hash as u16, next as u16);
         false
     }
+}
+
+#[inline]
+pub fn hash_of(command: &EncodedCommand) -> u64 {
+    foldhash::fast::FixedState::default().hash_one(command.key())
 }

@@ -99,6 +99,11 @@ impl Tally {
         self.misses
     }
 
+    /// Whether any copy owed a write in an earlier attempt.
+    pub fn was_owed(&self) -> bool {
+        self.debts.iter().any(|debt| debt.index > 0)
+    }
+
     fn keep_debts(&mut self) {
         let opinions = self.asked.iter().filter_map(|(node, said)| Some((*node, said.as_ref()?.first()?.1)));
         for (node, basis) in opinions.chain(self.claim.as_ref().map(|(node, _, basis)| (*node, *basis))) {

@@ -1,6 +1,7 @@
 //! The router against nodes that each test plays itself.
 
 mod chaos;
+mod convoys;
 mod fences;
 mod large;
 mod leases;
