@@ -98,7 +98,7 @@ class Machine:
         for _ in range(100):
             with contextlib.suppress(ConnectionError):
                 with socket.create_connection(
-                    (self.it.name(self.it.machines[-1]), BARRIER_PORT), 200
+                    (self.it.name(self.it.machines[-1]), BARRIER_PORT), 200 + patience
                 ) as link:
                     link.sendall(json.dumps(ask).encode() + b"\n")
                     answer = json.loads(link.makefile().readline())
