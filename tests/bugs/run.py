@@ -26,9 +26,8 @@ LISTS = {
 OPEN, SHORT, GUARDED = ({words[0] for words in lines} for lines in LISTS.values())
 # CI waits for the open ones. One of the others waits out a period of 20 minutes.
 MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
-# The first's log must be read at a steady rate, which other scripts' clusters can interrupt. The second meets a known issue
-# on a crowded machine.
-ALONE = {"crowded-log-gets-nolog", "full-node-stays-full"}
+# This one's log must be read at a steady rate, which other scripts' clusters can interrupt.
+ALONE = {"crowded-log-gets-nolog"}
 
 
 def last_lines(name: str, count: int) -> list[str]:

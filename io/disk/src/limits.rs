@@ -13,6 +13,8 @@ pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 pub const MAX_OPEN_LISTS: usize = 8;
 /// The margin is an eighth of the file system, up to this much.
 pub const MARGIN_MAX_BYTES: u64 = 1 << 30;
+/// With fewer margins free than this, deletes are in a hurry. So they still are once the first have ended the refusal of writes.
+pub const TIGHT_MARGINS: u64 = 2;
 /// A file system that reports no size is taken to have this much free, until a write fails.
 pub const UNSIZED_FREE_BYTES: u64 = 1 << 40;
 /// A buffer asks for a checkpoint at the first part of the [room](crate::reserve::Reserve::room_bytes), and takes no

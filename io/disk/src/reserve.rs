@@ -78,6 +78,7 @@ pub struct Reserve {
     for_writes: Ballast,
     for_compaction: Ballast,
     low: AtomicBool,
+    tight: AtomicBool,
     /// The writes that are being repeated for want of space. Under a quota, the file system may show plenty.
     blocked: AtomicU64,
     free_bytes: AtomicU64,
@@ -96,6 +97,7 @@ impl Reserve {
             for_writes: ballast("reserve"),
             for_compaction: ballast("reserve-compaction"),
             low: AtomicBool::new(false),
+            tight: AtomicBool::new(false),
             blocked: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
             room_bytes: AtomicU64::new(u64::MAX),
@@ -106,6 +108,16 @@ impl Reserve {
 
     pub fn is_low(&self) -> bool {
         self.low.load(Ordering::Relaxed)
+    }
+
+    /// Whether space is low or soon may be, so that deletes should not wait.
+    pub fn is_tight(&self) -> bool {
+        self.is_low() || self.tight.load(Ordering::Relaxed)
+    }
+
+    /// The most that dead rows should take: no more than is left for live ones.
+    pub fn most_dead_bytes(&self) -> u64 {
+        if self.is_low() { 0 } else { self.spare_bytes.load(Ordering::Relaxed) }
     }
 
     /// As of the last refresh.
@@ -153,6 +165,7 @@ impl Reserve {
         self.free_bytes.store(free, Ordering::Relaxed);
         self.room_bytes.store(free.max(margin), Ordering::Relaxed);
         self.spare_bytes.store(free.saturating_sub(margin), Ordering::Relaxed);
+        self.tight.store(free < TIGHT_MARGINS * margin, Ordering::Relaxed);
         let low = free < margin
             || self.blocked.load(Ordering::Relaxed) > 0
             || faults::is_set(&self.disk.dir, faults::NEARLY_FULL);

@@ -42,7 +42,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
             (shared.wake)();
             compactor.unpark();
             retired_buffers.add(frozen);
-        } else if shared.reserve.is_low() {
+        } else if shared.reserve.is_tight() {
             compactor.unpark();
         }
         drop(retired_buffers.take_unshared());

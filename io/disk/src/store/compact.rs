@@ -167,7 +167,8 @@ impl Work {
                     threads::since(self.merged_all_at),
                 )
         };
-        let is_needed = shared.reserve.is_low() && (has_deletes(newer) || hidden_bytes > 0);
+        let is_needed = hidden_bytes > shared.reserve.most_dead_bytes()
+            || (shared.reserve.is_low() && has_deletes(newer));
         let first = if may_merge_all && (is_needed || frees_enough()) {
             // It takes over the merges of newer runs, which may stop at any step.
             self.merges.clear();

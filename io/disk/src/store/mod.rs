@@ -233,7 +233,8 @@ impl DirStore {
     /// Before deletes are in a checkpoint they free no space, and cannot be [cut out](hollow).
     fn should_hurry(&self) -> bool {
         let has_waited = |time| self.last_checkpoint.is_none_or(|last| threads::since(last) >= time);
-        let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);
+        let is_urgent =
+            || self.shared.reserve.is_tight() || self.shared.met_tombstones.load(Ordering::Relaxed);
         // Buffered rows count for more than they will take.
         let is_overstated = || self.nearly_full() && self.buffer.bytes() as u64 >= self.shared.floor_bytes();
         (self.frees_space && is_urgent() || is_overstated()) && has_waited(HURRY_EVERY)

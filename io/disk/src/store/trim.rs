@@ -124,9 +124,9 @@ fn most_dead<'a>(
         *live_part += uncached.part_between(&piece.table, &piece.start, &piece.end)?;
     }
     let dead_bytes = |(facts, live_part): &(&Facts, f64)| (facts.bytes as f64 * (1.0 - live_part)) as u64;
-    let stored_bytes = if shared.reserve.is_low() { 0 } else { runs.iter().map(Run::bytes).sum() };
-    let is_due =
-        cut.values().map(dead_bytes).sum::<u64>() > shared.floor_bytes().max(stored_bytes / GATHERED_PART);
+    let most_bytes =
+        shared.reserve.most_dead_bytes().min(runs.iter().map(Run::bytes).sum::<u64>() / GATHERED_PART);
+    let is_due = cut.values().map(dead_bytes).sum::<u64>() > shared.floor_bytes().max(most_bytes);
     Ok(cut.into_values().max_by_key(dead_bytes).filter(|_| is_due))
 }
 

@@ -265,6 +265,26 @@ fn deletes_free_space_though_the_merge_has_no_room_to_pass_its_first_table() {
     assert!(contents(&mut store, Space::Data).unwrap() == disk.rows);
 }
 
+/// That is where a full disk is left once its first deletes have freed a little.
+#[test]
+fn deletes_free_space_at_once_on_a_disk_that_is_just_short_of_full() {
+    let (mut disk, store) = Crowded::new();
+    let ballasts = ["reserve", "reserve-compaction"].map(|name| disk.dir.path().join(name));
+    wait_until(|| ballasts.iter().all(|it| size(it) > 3_000_000));
+    drop(store);
+    disk.leave(Crowded::CAPACITY_BYTES / 8 + (1 << 20));
+    let (_, mut store) = open(disk.dir.path(), 0);
+    assert!(!store.nearly_full() && store.pressure() == Pressure::Low);
+    store.put(Space::Data, key(0), None);
+    assert!(store.pressure() > Pressure::Low, "the delete waits for a checkpoint");
+
+    // With room to spare, so few dead rows would be left for good.
+    let before = store.usage().stored_bytes;
+    disk.delete(&mut store, |&it| it < Crowded::ROWS / 4 && it % 2 == 0);
+    wait_until(|| store.usage().stored_bytes < before - before / 10);
+    assert!(contents(&mut store, Space::Data).unwrap() == disk.rows);
+}
+
 #[test]
 fn merges_leave_the_last_room_alone_while_a_view_keeps_the_tables_that_they_replace() {
     let (mut disk, mut store) = Crowded::new();
