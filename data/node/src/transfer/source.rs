@@ -331,7 +331,10 @@ impl Source {
             let Stage::Frozen(image) = &mut held.stage else { return None };
             let is_its = |it: &&Wish| (it.asker, it.nonce) == (held.asker, held.nonce) && !held.is_check;
             let wish = self.wishes.iter().find(is_its);
-            let (before, sends) = wish.map_or((usize::MAX, false), |it| (it.before, it.sends));
+            // A destination may ask before its move has begun, and would turn down an image in which it has no seat.
+            let is_seated = image.contents.summary.shape.members().any(|seat| seat == held.asker);
+            let (before, sends) =
+                wish.filter(|_| is_seated).map_or((usize::MAX, false), |it| (it.before, it.sends));
             held.is_in_use |= wish.is_some();
             let number = if sends { image.sent } else { image.pieces.len() };
             // It may have hashed a piece before it was told to send that.

@@ -277,3 +277,29 @@ fn a_large_image_replaces_the_rows_that_an_earlier_copy_has_left_and_keeps_them(
     assert!(new == old && !cluster.disk(spare).contents(Space::Kept).is_empty());
     assert_eq!(numbers_sent(&cluster).iter().filter(|it| **it == 0).count(), 1);
 }
+
+/// A voter that needs an image asks the destination too, which then asks for one itself.
+#[test]
+fn nothing_is_streamed_to_a_destination_whose_move_has_yet_to_begin() {
+    let mut cluster = Cluster::new(4, 1);
+    (1..6).for_each(|key| cluster.set(&format!("{key:02}"), &"x".repeat(270_000)));
+    let ([_, leaving, emptied], spare) = (cluster.voters(), cluster.spare());
+    cluster.outrun_the_logs("a");
+    cluster.lose(|sent| bodies(sent).iter().any(|it| matches!(it, Body::Consent { .. })));
+    cluster.drain(leaving);
+    cluster.run_until("the move was ordered", |it| it.map().orders().len() == 1);
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.history.clear();
+    cluster.start(emptied);
+    cluster.run(3_000);
+    let asks_for_a_stream = |sent: &Sent| {
+        sent.from.id == spare
+            && bodies(sent).iter().any(|it| matches!(it, Body::Image(ImageNote::Stream { .. })))
+    };
+    assert!(cluster.history.iter().any(asks_for_a_stream));
+    let sent = cluster.history.iter().filter(|it| it.to == spare).filter_map(piece);
+    assert_eq!(sent.filter(|it| it.number > 0).count(), 0, "rows were sent that it could not take");
+    cluster.heal();
+    assert_repaired(&mut cluster, spare);
+}
