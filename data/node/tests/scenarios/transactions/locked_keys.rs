@@ -1,6 +1,7 @@
 //! A payment has committed at the bank, and the customer's range still holds the old balance.
 
-use countersign_kv::locks::rows::packed_key;
+use countersign_kv::locks::rows::{lock_key, packed_key};
+use countersign_types::charter::RulesVersion;
 use countersign_types::disk::Store;
 use countersign_types::report::Kind;
 use countersign_types::restore::{Restore, RestoreStep, Stage};
@@ -74,7 +75,7 @@ fn a_purge_and_a_restore_wait_for_the_locks_in_their_spans() {
 }
 
 /// Whether the node gives a router a version of the customer's balance that it does not itself call too old.
-fn vouches(cluster: &mut Cluster, node: ProcessId, wanted: Wanted) -> bool {
+pub fn vouches(cluster: &mut Cluster, node: ProcessId, wanted: Wanted) -> bool {
     let (id, head) = (cluster.with_role(Role::Router)[1], cluster.router(1).chain().head());
     let request =
         Request { wanted, number: 7, range: FIRST, reply_room: 1 << 10, after: 0, command: get(ALICE) };
@@ -101,7 +102,17 @@ fn vouches(cluster: &mut Cluster, node: ProcessId, wanted: Wanted) -> bool {
 
 #[test]
 fn no_copy_vouches_for_a_locked_key_even_if_it_has_not_applied_the_lock() {
-    let mut cluster = two_ranges(3);
+    assert_no_copy_vouches(RulesVersion::NEWEST);
+}
+
+/// Under the newest rules such rows serve additions, reads and a tag's later holders.
+#[test]
+fn nor_for_a_key_whose_lock_has_a_row_of_its_own() {
+    assert_no_copy_vouches(RulesVersion::V6);
+}
+
+fn assert_no_copy_vouches(rules: RulesVersion) {
+    let mut cluster = two_ranges_under(rules, 3);
     let [leader, one, other] = cluster.voters();
     let asked = [(leader, Wanted::Claim), (one, Wanted::Opinion), (other, Wanted::Opinion)];
     assert_eq!(asked.map(|(node, wanted)| vouches(&mut cluster, node, wanted)), [true; 3]);
@@ -119,11 +130,16 @@ fn no_copy_vouches_for_a_locked_key_even_if_it_has_not_applied_the_lock() {
 
 #[test]
 fn a_copy_that_has_lost_a_lock_gets_it_back_from_a_comparison() {
-    let mut cluster = unfinished();
+    lose_a_lock(RulesVersion::NEWEST, &packed_key(b"{alice}"));
+    lose_a_lock(RulesVersion::V6, &lock_key(Space::Data, ALICE.as_bytes()));
+}
+
+fn lose_a_lock(rules: RulesVersion, row: &[u8]) {
+    let mut cluster = unfinished_under(rules);
     let [leader, ..] = cluster.voters();
     checkpoint(&mut cluster, leader);
     let mut store = cluster.disk(leader).store();
-    store.write(Space::Locks, &packed_key(b"{alice}"), None);
+    store.write(Space::Locks, row, None);
     store.checkpoint();
     cluster.disk(leader).complete_all();
     cluster.restart(leader);

@@ -4,7 +4,7 @@ mod altered_outcomes;
 mod contention;
 mod down_ranges;
 mod known_issues;
-mod locked_keys;
+pub mod locked_keys;
 mod overload;
 mod packed_locks;
 mod reads;
@@ -17,6 +17,7 @@ mod snapshots;
 mod timing;
 mod together;
 
+use countersign_types::charter::RulesVersion;
 use countersign_types::command::{Command, Fault, Op, Reply, Step, StepKind, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::transaction::Ask;
@@ -30,7 +31,11 @@ pub const BANK: &str = "{zenith}balance";
 
 /// Each account holds 100, and both routers have links to every node.
 pub fn two_ranges(nodes: usize) -> Cluster {
-    let mut cluster = Cluster::new(nodes, 1);
+    two_ranges_under(RulesVersion::NEWEST, nodes)
+}
+
+fn two_ranges_under(rules: RulesVersion, nodes: usize) -> Cluster {
+    let mut cluster = Cluster::under(rules, nodes, 1);
     cluster.split("{m}");
     cluster.settle();
     [ALICE, BANK].into_iter().for_each(|account| cluster.set(account, "100"));
@@ -97,7 +102,11 @@ pub fn stop_at(cluster: &mut Cluster, command: Command, is_such: fn(&Ask) -> boo
 
 /// A payment of 30 has committed, and its `Finish` is being lost.
 fn unfinished() -> Cluster {
-    let mut cluster = two_ranges(3);
+    unfinished_under(RulesVersion::NEWEST)
+}
+
+fn unfinished_under(rules: RulesVersion) -> Cluster {
+    let mut cluster = two_ranges_under(rules, 3);
     stop_at(&mut cluster, pay("1", 30), is_finish);
     assert_eq!(cluster.await_result(0), balances([70, 130]));
     cluster
