@@ -1,6 +1,6 @@
 # A learner applies only what two voters have passed
 
-> **Trust.** A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case.
+> **Trust.** A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case. The two that it left were mended later: [the listing's end](../bugs/replication/removed-voter-outlasts-its-listing.md) and [the release](../bugs/replication/overruled-before-a-deposit.md).
 
 **Problem.** In [2 of 60,000 seeds](speaking-ahead-of-the-disk.md#a-million-new-seeds) with a move, an honest voter backed a second history. And a copy that was no voter claimed nothing once the liar was revoked, unless it had voted since its start. So a restart could lose what a voter had passed just before it left. That had been [read in the code](../bugs/replication/restart-gives-up-passed-entry.md). One restart at the end of seed 8589946866 shows it.
 

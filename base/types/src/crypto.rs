@@ -235,7 +235,7 @@ impl PublicKey {
 }
 
 /// A value and one process's signature. Holding one proves nothing until [`Signed::is_authentic`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signed<T> {
     pub signer: ProcessId,
     pub value: T,

@@ -33,17 +33,21 @@ impl Shelf {
     /// Drops the parcels that have no range's latest deposit. Returns how many deposits those had.
     fn tidy(&mut self) -> usize {
         self.parcels.iter().for_each(|(_, it)| it.value.deposits.iter().for_each(prefetch::value));
-        let mut latest = HashMap::<RangeId, (&Deposit, usize)>::with_capacity(self.deposits);
+        // The greatest, and the one of the latest term, which its recipient must learn of. They nearly always are the same.
+        let mut latest = HashMap::<RangeId, [(&Deposit, usize); 2]>::with_capacity(self.deposits);
         for (place, (_, parcel)) in self.parcels.iter().enumerate() {
             for deposit in &parcel.value.deposits {
-                let kept = latest.entry(deposit.range).or_insert((deposit, place));
-                if kept.0.rank() < deposit.rank() {
-                    *kept = (deposit, place);
+                let [greatest, newest] = latest.entry(deposit.range).or_insert([(deposit, place); 2]);
+                if greatest.0.rank() < deposit.rank() {
+                    *greatest = (deposit, place);
+                }
+                if (newest.0.term, newest.0.rank()) < (deposit.term, deposit.rank()) {
+                    *newest = (deposit, place);
                 }
             }
         }
         let mut is_needed = vec![false; self.parcels.len()];
-        latest.into_values().for_each(|(_, place)| is_needed[place] = true);
+        latest.into_values().flatten().for_each(|(_, place)| is_needed[place] = true);
         let mut is_needed = is_needed.into_iter();
         let dropped = self.retain(|_| is_needed.next() == Some(true));
         self.tidied = self.deposits;

@@ -11,9 +11,11 @@ use countersign_types::disk::{Lsn, Queue, Store};
 use countersign_types::order::{Seat, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::health::Isolation;
-use countersign_types::wire::history::{Bond, Deposit};
-use countersign_types::wire::raft::Term;
-use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Span, Standing, Version};
+use countersign_types::wire::history::{Bond, Deposit, Disclaimer};
+use countersign_types::wire::raft::{Position, Term};
+use countersign_types::{
+    CopyId, Feature, Limits, Millis, Now, ProcessId, RangeId, Role, Signed, Span, Standing, Version,
+};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -31,6 +33,7 @@ use crate::storage::versions::Versions;
 use crate::trust::deposits::Depositor;
 use crate::trust::lapse::Lapse;
 use crate::trust::notebook::Notebook;
+use crate::trust::standing;
 use crate::trust::untold::Untold;
 use crate::work::budget::Budgets;
 
@@ -61,6 +64,7 @@ pub struct Local {
     pub records: RefCell<Records>,
     pub lapse: Lapse,
     pub untold: Untold,
+    pub standing: standing::Standing,
     pub depositor: Depositor,
     pub notebook: Notebook,
 
@@ -313,6 +317,21 @@ impl Environment for Env {
     #[inline]
     fn is_apart(&self) -> bool {
         self.peers.alone.is_any_out() || !self.local.notebook.is_empty()
+    }
+
+    fn disclaim(
+        &self,
+        (range, copy): (RangeId, CopyId),
+        term: Term,
+        last: Position,
+    ) -> Option<Signed<Disclaimer>> {
+        let disclaimer = Disclaimer { range, copy, start: self.starts.saved.history.first_id(), term, last };
+        self.chain.charter().has(Feature::Disclaimers).then(|| self.chain.identity().sign(disclaimer))
+    }
+
+    fn is_standing(&self, disclaimer: &Signed<Disclaimer>) -> bool {
+        self.starts.counts(disclaimer.signer, disclaimer.value.start)
+            && disclaimer.is_authentic(&self.chain.identity().cluster, self.chain.charter())
     }
 
     fn knows_of_start(&self, node: ProcessId) -> bool {

@@ -16,7 +16,7 @@
 //! their hash. What is applied cannot be taken back, and a split, a merge or a move would carry it out of the debt's reach.
 //!
 //! The owner keeps what the log lacks of this through a restart. After a start a copy *meets* each other copy, by the same question that asks for a note.
-//! Until then it passes nothing without that copy, and drops none of its log, any of which it may have passed. If the other has
+//! Until then it passes nothing without that copy, and drops none of its log that the other has not *disclaimed*. If the other has
 //! noted more for it than its disk still has, it *recalls* that as a debt of its own.
 //!
 //! So two honest copies back one history, whichever of them fails when.
@@ -78,6 +78,8 @@ pub(crate) struct Apart {
     /// How far this copy has made deposits for it in this term, and how far approvers hold them.
     pub depositing: Index,
     pub deposited: Index,
+    /// The last term of which they have held any.
+    pub held_in: Term,
     /// The latest deposit, while that does not show that this copy has passed an entry of its term.
     pub opening: Option<Link>,
     /// The latest debt that the owner has handed in.
@@ -139,6 +141,8 @@ pub(crate) struct Account {
     pub overruled: Index,
     /// The last term in which it has claimed all that it has passed.
     pub spoke_in: Term,
+    /// This copy overrules nothing until it has done so in the present one.
+    pub must_speak: bool,
     pub apart: Option<Box<Apart>>,
     pub debt: Option<Box<Debt>>,
     pub question: Option<Box<Question>>,
@@ -170,6 +174,8 @@ pub(crate) struct Accounts {
     pub turning_point: Option<Index>,
     /// Its log is as it was at its start through here, which is the doubt of each new account.
     pub inherited: Index,
+    /// No disclaimer ends a doubt through here. An earlier start had relied on these entries, or promised later ones.
+    pub relied_on: Index,
     /// The term in which operators last revoked a member, or let the range go on without what a disk has lost.
     pub pardoned_in: Option<Term>,
     /// Operators have given up whatever it may have passed before it lost its disk.
@@ -220,6 +226,7 @@ impl Account {
             untold: 0,
             overruled: 0,
             spoke_in: 0,
+            must_speak: false,
             apart: None,
             debt: None,
             question: None,
@@ -431,7 +438,7 @@ impl Account {
     }
 
     /// All the entries that it has named and that this copy must keep.
-    fn claimed(&self) -> impl Iterator<Item = Link> {
+    pub fn claimed(&self) -> impl Iterator<Item = Link> {
         self.debt.iter().flat_map(|debt| [debt.link, debt.passed]).chain(self.forgotten().copied())
     }
 
@@ -521,7 +528,7 @@ impl Accounts {
     ///
     /// With more than three voters, an entry that it has promised to a leader may have been on no quorum, and that leader
     /// may be silent for good. So two voters that have gone on without an entry release it from every promise. The honest
-    /// one of them would have had to promise or note the entry before anyone could pass it. A voter that operators have
+    /// one of them would have had to promise, note or collect the entry before anyone could pass it. A voter that operators have
     /// given up counts as one of the two.
     pub fn lock(&self, log: &Log) -> Index {
         // The one that they have revoked need not have been a voter.
@@ -595,6 +602,7 @@ impl Accounts {
         (self.dropped_to, self.leader_commit, self.early, self.prepared) = (None, 0, 0, 0);
         for account in &mut self.others {
             account.void_credit();
+            account.must_speak = false;
             // A creditor may claim less in the new term.
             let question = account.question.as_deref_mut().filter(|it| it.unanswered_since.is_none());
             question.filter(|_| account.debt.is_some()).into_iter().for_each(|it| it.asked_at = 0);

@@ -9,9 +9,10 @@
 //! 4. With a majority of votes it leads. It serves once the entry that opens its term has committed,
 //!    since only then does it know all that earlier leaders committed.
 
-use countersign_types::order::Shape;
+use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::history::Disclaimer;
 use countersign_types::wire::raft::Position;
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{Millis, ProcessId, Signed};
 use smallvec::SmallVec;
 
 use crate::environment::Environment;
@@ -24,11 +25,20 @@ use crate::state::State;
 pub(crate) struct Ballot {
     pub pre_vote: bool,
     votes: SmallVec<[ProcessId; 4]>,
+    pub disclaimers: Vec<Signed<Disclaimer>>,
 }
 
 impl Ballot {
     pub fn new(candidate: ProcessId, pre_vote: bool) -> Self {
-        Self { pre_vote, votes: SmallVec::from_slice(&[candidate]) }
+        Self { pre_vote, votes: SmallVec::from_slice(&[candidate]), disclaimers: Vec::new() }
+    }
+
+    /// Keeps one disclaimer of each voter. Whoever comes to need one checks it.
+    pub fn note(&mut self, from: Seat, disclaimer: Signed<Disclaimer>, shape: &Shape) {
+        let is_new = self.disclaimers.iter().all(|it| it.signer != from.node);
+        if disclaimer.signer == from.node && shape.voters.contains(&from) && is_new {
+            self.disclaimers.push(disclaimer);
+        }
     }
 
     /// Counts a vote, and returns whether a majority of the voters have given one.

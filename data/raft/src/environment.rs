@@ -1,9 +1,9 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::history::{Bond, Deposit};
-use countersign_types::wire::raft::{Index, Link, Memory, RaftMessage, Slice, SliceView, Term};
-use countersign_types::{Millis, ProcessId, RangeId, Version};
+use countersign_types::wire::history::{Bond, Deposit, Disclaimer};
+use countersign_types::wire::raft::{Index, Link, Memory, Position, RaftMessage, Slice, SliceView, Term};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed, Version};
 
 use crate::limits::Timer;
 
@@ -40,6 +40,16 @@ pub trait Environment {
 
     /// False only if those two give nothing for any node.
     fn is_apart(&self) -> bool {
+        false
+    }
+
+    /// Signs that the copy's log ends at `last` in this term, if the cluster has disclaimers.
+    fn disclaim(&self, _copy: (RangeId, CopyId), _term: Term, _last: Position) -> Option<Signed<Disclaimer>> {
+        None
+    }
+
+    /// Whether it is authentic, and no later start of its signer has been listened to, before this node's own start or since.
+    fn is_standing(&self, _disclaimer: &Signed<Disclaimer>) -> bool {
         false
     }
 
@@ -149,6 +159,8 @@ pub enum Output {
     Unanswered(ProcessId),
     /// This node's copy has shown another history. It lies, or some leader has.
     AtOdds(ProcessId),
+    /// The copy has dropped entries, so [`crate::Raft::unsaved`] may have more to keep.
+    Shortened,
     /// The copy has dropped entries that it had passed, because two other voters have gone on without them.
     DroppedPassed,
     /// The copy has dropped these entries, which it may have passed, for another history. Their terms need not show that.

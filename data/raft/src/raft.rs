@@ -1,6 +1,7 @@
 //! One copy's roles, and what takes it from one to another.
 
 mod deposits;
+mod disclaimers;
 mod elections;
 mod following;
 mod images;
@@ -12,7 +13,7 @@ mod passing;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::history::Promise;
 use countersign_types::wire::raft::{
-    Appended, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, opening,
+    Appended, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, opening_with,
 };
 use countersign_types::{Millis, ProcessId, prefetch};
 
@@ -393,9 +394,13 @@ impl<C: Change> Raft<C> {
             Rejected { after, hint } if let Role::Leader(leader) = &mut self.role => {
                 leader.handle_rejected(&self.state, from, (after, hint), env.now(), out)
             }
+            Disclaimer(it) if let Role::Candidate(ballot) = &mut self.role => {
+                ballot.note(from, *it, self.state.members.latest())
+            }
             Busy if let Role::Leader(leader) = &mut self.role => leader.handle_busy(from),
             Differs(link) if self.state.accounts.leader == Some(from) => self.handle_differs(from, link, out),
-            Differs(_) | Rejected { .. } | Busy | StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
+            Differs(_) | Disclaimer(_) | Rejected { .. } | Busy | StaleTerm | TimeoutNow => {}
+            Vote { .. } | Status { .. } => {}
         }
         self.review(env, out);
     }

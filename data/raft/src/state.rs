@@ -217,6 +217,9 @@ impl<C: Change> State<C> {
     /// Drops the entries after `index`.
     pub fn truncate(&mut self, index: Index) {
         assert!(index >= self.commit.index, "a committed entry is never dropped");
+        if index < self.log.last().index {
+            self.accounts.relied_on = index;
+        }
         self.log.truncate(index);
         self.members.truncate(index);
         self.accounts.truncate(index);
@@ -231,6 +234,7 @@ impl<C: Change> State<C> {
     /// Drops the entries after `index`, none of which is locked.
     pub fn drop_after(&mut self, index: Index, out: &mut Vec<Output>) {
         self.truncate(index);
+        out.push(Output::Shortened);
         if self.accounts.passed.at.index > index {
             self.accounts.passed = self.log.last_link();
             out.push(Output::DroppedPassed);
@@ -311,6 +315,7 @@ impl<C: Change> State<C> {
             return if slice.oldest { Fit::TooFar } else { Fit::Gap(hint) };
         }
 
+        let recalled = self.accounts.others.iter().find_map(|it| it.recalled.as_deref().copied());
         let mut has_appended = false;
         let (mut index, mut following_bytes) = (slice.after.index, slice.entries.len());
         for (entry, encoded) in slice.entries() {
@@ -338,6 +343,10 @@ impl<C: Change> State<C> {
                         break;
                     }
                     return self.part_from_leader(index, out);
+                }
+                // It could never pass another entry in the place of one that it has lost, but a restart would make it doubt that.
+                if recalled.is_some_and(|it| it.at == Position { term, index: index + 1 } && !is_same(it)) {
+                    break;
                 }
                 if index < self.log.last().index && index < self.lock() {
                     self.accounts.would_drop = self.log.link_at(index + 1);

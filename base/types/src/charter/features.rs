@@ -27,6 +27,9 @@ pub enum Feature {
     /// A node's notebook may have lines for the node itself, which say how far a copy has spoken ahead of its disk.
     KeptWords,
 
+    /// Voters sign [disclaimers](crate::wire::history::Disclaimer), and a term's opening carries them.
+    Disclaimers,
+
     /// Approvers log deposits, and may say that they hold some which are not synced yet.
     SyncedDeposits,
 

@@ -52,12 +52,27 @@ pub struct Answer {
     pub claimed: Index,
     /// The asker has passed nothing later than this on the sender's word.
     pub owed: Position,
-    /// The sender owes nothing that it lacks, and has another entry in the place of this one of the asker's.
+    /// The sender owes nothing that it lacks, and has another entry in the place of this one of the asker's. No deposit of
+    /// that entry waits for it, or can still be made.
     pub overruled: Option<Link>,
     /// What it had noted for the asker when operators gave the asker's node or key up.
     pub waived: Option<Link>,
     /// The entry nearest to [`Ask::to_witness`] among those that the sender has passed and still holds.
     pub witness: Link,
+}
+
+/// As the signer's copy stood or voted in `term`, no other could have passed an entry beyond `last` on its word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Disclaimer {
+    pub range: RangeId,
+    pub copy: CopyId,
+    pub start: StartId,
+    pub term: Term,
+    pub last: Position,
+}
+
+impl Signable for Disclaimer {
+    const PURPOSE: &'static str = "disclaimer";
 }
 
 /// How far one copy may back answers, for another that it cannot ask. It binds that copy as a [`Claim`] would.

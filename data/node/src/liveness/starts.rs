@@ -330,10 +330,16 @@ impl Starts {
         Between { from: self.saved.history.first_id(), to: self.counted.get(&peer).copied() }
     }
 
+    /// Whether the start with this first id is the one whose notes are read.
+    #[inline]
+    pub fn counts(&self, peer: ProcessId, from: StartId) -> bool {
+        self.counted.get(&peer).is_some_and(|&id| Between { from, to: None }.is_from(id))
+    }
+
     pub fn admission(&self, peer: ProcessId, starts: Between) -> Admission {
         if self.displaced.contains_key(&peer) || starts.to.is_some_and(|id| !self.saved.history.knows(id)) {
             Admission::Drop
-        } else if self.counted.get(&peer).is_some_and(|&id| starts.is_from(id)) {
+        } else if self.counts(peer, starts.from) {
             Admission::Read
         } else {
             Admission::Hold

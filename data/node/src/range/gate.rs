@@ -12,6 +12,7 @@ use countersign_types::wire::client::Outcome;
 use super::state::State;
 use crate::env::Env;
 use crate::scrub::disputes::Disputes;
+use crate::trust::standing;
 
 /// What a copy is asked to do.
 #[derive(Clone, Copy)]
@@ -38,7 +39,11 @@ impl State {
         let is_worked_out = || !self.has_unchecked() && self.applied() >= self.ahead.barrier;
         let may_log = || may_claim() && !self.raft.is_transferring() && is_worked_out();
         let may_log_request = || may_log() && !self.ahead.may_shed(&self.summary.sessions);
-        let may_answer = || self.raft.may_answer() && self.knows_snapshots(env);
+        let may_answer = || {
+            self.raft.may_answer()
+                && self.knows_snapshots(env)
+                && standing::is_known(&self.shape().voters, env)
+        };
         match service {
             // Only an entry of the leader's term shows that the follower's log so far is the leader's.
             Service::Opinion => {

@@ -33,9 +33,9 @@ pub fn open(executor: &mut Executor, saved: Vec<Line>) -> Result<(), DiskError> 
 fn hand_in(executor: &mut Executor, (.., deposit): &Line) {
     executor.call(deposit.range, |replica, turn| {
         let raft = &mut replica.state.raft;
-        if turn.env.is_within_reach(deposit.term, raft.term()) {
-            raft.observe_term(deposit.term, turn.env);
-        }
+        // Any later term voids the promises that it has had.
+        let is_near = turn.env.is_within_reach(deposit.term, raft.term());
+        raft.observe_term(if is_near { deposit.term } else { raft.term().saturating_add(1) }, turn.env);
         raft.review(turn.env, &mut turn.out.raft)
     });
 }
@@ -106,9 +106,11 @@ pub fn collect(executor: &mut Executor, approver: ProcessId, mut parcels: Vec<(u
     for (_, parcel) in &parcels {
         let (Executor { env, replicas, .. }, peer) = (&*executor, parcel.signer);
         let is_needed = |line @ (_, bond, deposit): &Line| {
-            let is_done =
-                replicas.state(deposit.range).and_then(|it| it.raft.is_done_with(peer, *bond, deposit));
-            env.local.notebook.is_news(line) && is_done != Some(true)
+            let raft = replicas.state(deposit.range).map(|it| &it.raft);
+            let is_done = raft.and_then(|it| it.is_done_with(peer, *bond, deposit));
+            // Its peer may have released others from what they have promised in an earlier term.
+            raft.is_some_and(|it| it.term() < deposit.term)
+                || (env.local.notebook.is_news(line) && is_done != Some(true))
         };
         let lines =
             Vec::from_iter(parcel.value.deposits.iter().map(|&it| (peer, Bond::Debt, it)).filter(is_needed));

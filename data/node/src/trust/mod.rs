@@ -12,6 +12,7 @@ pub mod pardons;
 pub mod seals;
 pub mod seconds;
 pub mod signers;
+pub mod standing;
 pub mod unborn;
 pub mod untold;
 pub mod words;

@@ -11,6 +11,7 @@ mod congestion;
 mod cuts;
 mod decisions;
 mod deposits;
+mod disclaimers;
 mod disks;
 mod disputes;
 mod entries;

@@ -2,12 +2,14 @@
 
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::{Space, Store};
+use countersign_types::wire::client::Wanted;
 use countersign_types::wire::health::{HealthMessage, Listing};
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Role, Span};
 
 use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, Sent, bytes, found};
+use crate::transactions::{locked_keys, two_ranges};
 
 fn has_applied(cluster: &Cluster, node: ProcessId, version: u32) -> bool {
     cluster.copy(node, FIRST).is_some_and(|copy| copy.shape.version >= version)
@@ -266,4 +268,20 @@ fn a_voter_that_was_removed_while_it_was_out_stays_listed_for_routers_with_old_m
     let [soon, later] = [3_000, 12_000].map(&mut listing_after);
     assert!(matches!(soon, Some(Listing::Unsettled | Listing::Behind)), "it was listed as {soon:?}");
     assert!(!matches!(later, Some(Listing::Unsettled | Listing::Behind)), "it is still listed as {later:?}");
+}
+
+/// Its peer may have had it removed, and lists it for only 10 s more. The leader may be a liar that shows it no block.
+#[test]
+fn a_voter_that_hears_neither_approvers_nor_its_peer_stops_vouching_before_that_listing_could_end() {
+    for (is_cut_from_peer, time_ms, vouches) in
+        [(true, 3_000, true), (true, 7_500, false), (false, 20_000, true)]
+    {
+        let mut cluster = two_ranges(3);
+        let ([_, peer, voter], mut cut) = (cluster.voters(), cluster.with_role(Role::Approver));
+        cut.extend(is_cut_from_peer.then_some(peer));
+        cluster.run(8_000);
+        cluster.lose(move |sent| sent.touches(voter) && cut.iter().any(|&it| sent.touches(it)));
+        cluster.run(time_ms);
+        assert_eq!(locked_keys::vouches(&mut cluster, voter, Wanted::Opinion), vouches, "after {time_ms} ms");
+    }
 }

@@ -12,10 +12,12 @@ impl<C: Change> Raft<C> {
     pub(super) fn take_kept(&mut self, env: &dyn Environment) {
         let State { accounts, log, members, me, .. } = &self.state;
         let word = env.kept(members.latest().range, me.node, Bond::Claim).filter(|it| it.to == me.copy);
-        if let Some(Deposit { term, link, .. }) = word {
+        if let Some(Deposit { term, passed, link, .. }) = word {
+            let relied_on = log.last_within(passed.at).max(accounts.relied_on);
             let is_lost = link.at.index > 0 && !log.includes(&link);
             let may_deposit = accounts.voters().any(|it| env.deposits_for(it.seat.node));
             self.observe_term(term.saturating_add((is_lost && may_deposit).into()), env);
+            self.state.accounts.relied_on = relied_on;
         }
         let State { accounts, log, members, me, .. } = &mut self.state;
         for account in &mut accounts.others {
@@ -82,6 +84,20 @@ impl<C: Change> Raft<C> {
         through
     }
 
+    /// Tells a voter that is out of the present term, by a deposit of what it has passed, unless another is on its way.
+    pub(super) fn deposit_term(&mut self, seat: Seat, env: &dyn Environment, out: &mut Vec<Output>) {
+        let State { accounts, members, me, term, .. } = &mut self.state;
+        let (range, passed) = (members.latest().range, accounts.passed);
+        let apart = accounts
+            .of(seat)
+            .filter(|_| env.deposits_for(seat.node))
+            .map(|it| it.apart.get_or_insert_default());
+        if apart.is_some_and(|it| it.depositing == 0) {
+            let deposit = Deposit { range, from: me.copy, to: seat.copy, term: *term, passed, link: passed };
+            out.push(Output::Deposit(seat.node, deposit.into()));
+        }
+    }
+
     /// Approvers hold this [`Output::Deposit`].
     pub fn deposited(
         &mut self,
@@ -91,11 +107,11 @@ impl<C: Change> Raft<C> {
         out: &mut Vec<Output>,
     ) {
         let State { accounts, log, me, term, .. } = &mut self.state;
-        if let Some(Account { apart: Some(apart), best_credit, .. }) =
-            accounts.of(Seat { node, copy: deposit.to })
-            && (deposit.from, deposit.term) == (me.copy, *term)
-            && log.holds_link(&deposit.link)
-        {
+        let is_current = (deposit.from, deposit.term) == (me.copy, *term);
+        let account = accounts.of(Seat { node, copy: deposit.to }).filter(|_| is_current);
+        let Some(Account { apart: Some(apart), best_credit, .. }) = account else { return };
+        apart.held_in = *term;
+        if log.holds_link(&deposit.link) {
             apart.deposited = apart.deposited.max(deposit.link.at.index.min(apart.depositing));
             // It may apply that far without passing, and must then claim it as it would a note.
             *best_credit = apart.deposited.max(*best_credit);
@@ -123,18 +139,24 @@ impl<C: Change> Raft<C> {
         term > link.at.term || (term == link.at.term && (link.at.index == 0 || self.has_saved(link)))
     }
 
+    /// Whether the deposit is of an earlier term's entry, and a restart would find none of its own term in the log.
+    fn is_behind_term_of(&self, &Deposit { term, link, .. }: &Deposit) -> bool {
+        link.at.term < term && !self.has_outgrown(&Link { at: Position { term, index: 0 }, ..link })
+    }
+
     /// What other copies rely on, and a restart would forget unless the owner keeps it.
     ///
     /// That includes a line for its own node, with how far ahead of its disk it has *spoken*. A peer that has heard it in a
     /// term takes no deposit of an earlier one, and a peer that has noted an entry takes none of a lesser position. So the next
     /// start enters that term. If it has lost that entry, it enters the one after before it makes any deposit.
+    /// The line also says how far its log was relied on, which no disclaimer may take back.
     #[inline]
     pub fn unsaved(&self, mut keep: impl FnMut(ProcessId, Bond, Deposit)) {
         let State { accounts, members, log, me, term, .. } = &self.state;
         let entered = Link { at: Position { term: *term, index: 0 }, ..Link::default() };
         let link = log.link_at(accounts.asked).filter(|it| it.at > entered.at).unwrap_or(entered);
         if !self.has_outgrown(&link) && !self.is_retiring {
-            let (range, passed) = (members.latest().range, Link::default());
+            let (range, passed) = (members.latest().range, log.link_at(self.relied_on()).unwrap_or_default());
             keep(
                 me.node,
                 Bond::Claim,
@@ -172,6 +194,10 @@ impl<C: Change> Raft<C> {
                 let sent = if accounts.leader == Some(account.seat) { accounts.matched } else { 0 };
                 let is_held = account.synced.max(sent) >= kept.link.at.index;
                 return Some(is_told && if passed >= kept.link.at { is_held } else { is_void });
+            }
+            // A disclaimer from before that term must not take the entry back.
+            Bond::Debt if self.state.log.holds_link(&kept.link) && self.is_behind_term_of(kept) => {
+                return Some(false);
             }
             Bond::Debt => {
                 account.apart.as_ref().is_some_and(|it| it.taken.is_some_and(|it| it.rank() >= kept.rank()))

@@ -102,6 +102,9 @@ impl<C: Change> Raft<C> {
                         + env.slowness_ms(from.node)
                         + env.lag_ms(from.node),
                 );
+                if let Some(disclaimer) = self.disclaim(env) {
+                    self.state.send(from, RaftMessage::Disclaimer(disclaimer.into()), out);
+                }
                 self.state.promise(from, RaftMessage::Vote { pre_vote }, out);
             }
         } else if let Some(leader) = self.following(env) {
@@ -139,10 +142,12 @@ impl<C: Change> Raft<C> {
             if pre_vote {
                 return self.campaign(false, env, out);
             }
+            let mut disclaimers = std::mem::take(&mut ballot.disclaimers);
+            disclaimers.extend(self.disclaim(env));
             (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
             self.state.accounts.leader = Some(self.state.me);
             self.state.members.set_changed(true);
-            self.state.propose(&opening(&self.state.log.last_link().hash), None);
+            self.state.propose(&opening_with(&self.state.log.last_link().hash, &disclaimers), None);
         }
     }
 }

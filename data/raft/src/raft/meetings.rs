@@ -1,6 +1,7 @@
 //! The one question that copies ask each other. It is a request for a note, a meeting and a release, as the case may be.
 //! `accounts` has the rules.
 
+use countersign_types::order::Voters;
 use countersign_types::wire::history::{Answer, Ask, Claim};
 
 use super::*;
@@ -36,6 +37,7 @@ impl<C: Change> Raft<C> {
                 && it.debt.is_none()
                 && it.question.is_none()
                 && !it.is_late
+                && !it.must_speak
         };
         // Nearly every call ends here.
         if accounts.others.iter().all(is_plain)
@@ -188,6 +190,7 @@ impl<C: Change> Raft<C> {
             Some(Reason::News(wanted))
         } else if !account.is_met
             || account.untold > 0
+            || account.must_speak
             || is_lock
             || accounts.odds.is_some()
             || may_be_released
@@ -299,11 +302,13 @@ impl<C: Change> Raft<C> {
         }
         let noted = self.take_claim((from, term), &ask.claim, false, env);
         let State { accounts, log, .. } = &self.state;
+        let denied =
+            ask.would_drop.filter(|link| log.contradicts(link) && accounts.is_voter && self.may_answer());
+        let overruled = denied.filter(|_| self.has_heard_all_but(from, env, out));
+        let State { accounts, log, .. } = &self.state;
         let account = accounts.others.iter().find(|it| it.seat == from).expect("it has an account");
         let is_lost = self.state.is_lost(env) && !self.recovery.is_done();
         let owed = ask.claim.doubt.map(|doubt| if is_lost { doubt } else { account.owed(doubt, log) });
-        let overruled =
-            ask.would_drop.filter(|link| log.contradicts(link) && accounts.is_voter && self.may_answer());
         let (passed, base) = (accounts.passed.at.index, log.base().index);
         let witness = log.link_at(ask.to_witness.min(passed).max(base)).filter(|_| passed >= base);
         // It can no longer compare an entry that it has trimmed, so its note of one would prove nothing.
@@ -337,6 +342,28 @@ impl<C: Change> Raft<C> {
         } else {
             self.state.send(from, answer, out);
         }
+    }
+
+    /// Whether its word against an entry may release the asker from what that has promised the other voters.
+    ///
+    /// One of them may have left this copy out, and a deposit for it. So each must have spoken in this term, or be sure to
+    /// learn of the term before it deposits anything. That is seen to before the asker asks again.
+    fn has_heard_all_but(&mut self, asker: Seat, env: &dyn Environment, out: &mut Vec<Output>) -> bool {
+        let State { accounts, term, .. } = &self.state;
+        // Among three voters, only operators can second its word against the third.
+        let is_of_use =
+            !self.has_three_voters() || accounts.pardoned_in.is_some() || env.is_vouched(asker.node);
+        let is_unheard = |it: &Account| {
+            let is_given_up = env.is_out(it.seat.node) && !env.deposits_for(it.seat.node);
+            let is_warned = it.apart.as_ref().is_some_and(|it| it.held_in == *term);
+            it.seat != asker && it.spoke_in < *term && !(it.is_gone || is_given_up || is_warned)
+        };
+        let unheard = Voters::from_iter(accounts.voters().filter(|it| is_unheard(it)).map(|it| it.seat));
+        for &seat in unheard.iter().filter(|_| is_of_use) {
+            self.state.accounts.of(seat).into_iter().for_each(|it| it.must_speak = true);
+            self.deposit_term(seat, env, out);
+        }
+        unheard.is_empty()
     }
 
     pub(super) fn handle_answer(
@@ -422,6 +449,7 @@ impl<C: Change> Raft<C> {
         let is_overtaken = log.term_at(relied_on).is_some_and(|term| term < floor.term);
         let relied_on = if is_overtaken { 0 } else { relied_on };
         account.spoke_in = account.spoke_in.max(if claim.has_forgotten { 0 } else { term });
+        account.must_speak &= account.spoke_in < *own_term;
         let noted = account.take_claim(
             claim,
             if is_timely { term } else { 0 },

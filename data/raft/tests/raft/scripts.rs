@@ -202,7 +202,7 @@ impl Cluster {
                 Output::AtOdds(other) => {
                     self.say(format!("n{node} reports that n{} has another history", other.0))
                 }
-                Output::Parted(_) => {}
+                Output::Parted(_) | Output::Shortened => {}
                 Output::DroppedPassed => {
                     self.say(format!("n{node} reports that it drops what it had passed"))
                 }

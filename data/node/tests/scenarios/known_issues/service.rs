@@ -232,28 +232,6 @@ fn known_issue_a_move_ends_though_its_new_copy_is_cut_from_a_voter_that_stays() 
     cluster.run_until("the move ended", |it| !it.voters().contains(&leaving));
 }
 
-/// The old leader may have passed its last entry, for all that it knows, and only the failed voter could release it.
-#[test]
-#[should_panic(expected = "the range does not serve")]
-fn known_issue_a_range_serves_when_its_leader_returns_with_an_unsent_entry_and_its_successor_has_just_failed()
-{
-    let mut cluster = Cluster::new(3, 1);
-    let [leader, followers @ ..] = cluster.voters();
-    cluster.run(5_000);
-    cluster.write("a");
-    cluster.lose(has_entries);
-    cluster.submit(1, Op::Set { key: bytes("a"), value: bytes("unsent") });
-    cluster.run(60);
-    cluster.crash(cluster.with_role(Role::Router)[1]);
-    cluster.crash(leader);
-    cluster.heal();
-    let successor = |it: &Cluster| followers.into_iter().find(|&node| it.copy(node, FIRST).unwrap().leads);
-    cluster.run_until("another led", |it| successor(it).is_some());
-    cluster.crash(successor(&cluster).unwrap());
-    cluster.start(leader);
-    assert_serves(&mut cluster);
-}
-
 /// As it leaves, the liar hands a voter a note of entries that never were. That voter then consents to no step.
 #[test]
 #[should_panic(expected = "a voter waits for operators")]

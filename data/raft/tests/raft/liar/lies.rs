@@ -3,7 +3,7 @@
 use countersign_raft::{Environment, Link, RaftMessage, Slice, Status, Term, Verdict};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::history::{Answer, Ask, Claim, Promise};
-use countersign_types::wire::raft::{Appended, opening};
+use countersign_types::wire::raft::Appended;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -71,7 +71,7 @@ impl Range {
         for _ in 0..[0, 1, 1, 2][self.random.random_range(0..4)] * usize::from(end.at.term <= term) {
             let step = self.next_step(&self.shape_at(end));
             let payload = match step {
-                _ if end.at.term < term && !self.is_bold() => opening(&end.hash).to_vec(),
+                _ if end.at.term < term && !self.is_bold() => self.some_opening(end, term),
                 Some(step) => change_payload(&self.order, step),
                 None => self.new_write(),
             };

@@ -159,6 +159,14 @@ fn eager_deposits_back_no_other_history_after_a_disk_is_lost() {
 }
 
 #[test]
+fn a_liar_that_shows_any_disclaimer_again_parts_no_history() {
+    for (cast, added) in [(Cast::Three, 0), (Cast::Three, EMPTIED_SEEDS), (Cast::Five, 0), (Cast::Move, 0)] {
+        let first = DISCLAIMING_SEEDS + EAGER_SEEDS + TOGETHER_SEEDS + added;
+        assert!(run(cast, first..first + 3_000).len() <= 30);
+    }
+}
+
+#[test]
 fn five_voters_keep_one_history_however_many_fail_beside_the_liar() {
     let stuck = run(Cast::Five, TOGETHER_SEEDS..TOGETHER_SEEDS + 2_000);
     assert!(stuck.len() <= 7, "more ranges stay stopped than were known to: {stuck:#?}");
@@ -249,17 +257,11 @@ fn a_voter_that_was_removed_while_it_was_out_gives_no_old_value() {
     }
 }
 
+/// The liar is the learner. A voter that was left out is asked to overrule an entry before it has collected the deposit.
 #[test]
-#[should_panic(expected = "would give an old value")]
-fn known_issue_nor_does_it_once_nodes_have_stopped_listing_it() {
-    outcome(Cast::Move, UNLISTED_SEEDS + 284_467_876_071, &range::plan(284_467_876_071), false).unwrap();
-}
-
-/// The liar is the learner. A voter that was left out overrules an entry before it has collected the deposit for it.
-#[test]
-#[should_panic(expected = "backs another history")]
-fn known_issue_a_revoked_learner_and_a_voter_that_was_out_release_no_passed_entry() {
-    outcome(Cast::Move, 284_467_935_953, &range::plan(284_467_935_953), false).unwrap();
+fn a_revoked_learner_and_a_voter_that_was_out_release_no_passed_entry() {
+    let outcome = outcome(Cast::Move, 284_467_935_953, &range::plan(284_467_935_953), false);
+    assert!(outcome.as_ref().err().is_none_or(|it| it.ends_with(STUCK)), "{outcome:?}");
 }
 
 #[test]

@@ -1,13 +1,18 @@
 //! The honest copies, their disks, the network between them, and what must hold.
 
+mod disclaimers;
+mod overrulings;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use countersign_raft::{Data, Environment, Link, Output, Raft, RaftMessage, Slice, Trust};
+use countersign_raft::{
+    Data, Environment, Index, Link, Output, Position, Raft, RaftMessage, Slice, Term, Trust,
+};
 use countersign_types::order::{Order, Seat, Shape, Step, Voters};
-use countersign_types::wire::history::{Bond, Deposit};
-use countersign_types::wire::raft::opening;
-use countersign_types::{Millis, ProcessId, RangeId, Version};
+use countersign_types::wire::history::{Bond, Deposit, Disclaimer};
+use countersign_types::wire::raft::{opening, opening_with};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed, Version};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -71,6 +76,11 @@ pub struct View {
     notebook: BTreeMap<(ProcessId, Bond), Deposit>,
     /// The nodes without which it may answer reads.
     granted: Vec<ProcessId>,
+    /// How often it has restarted, and the same for each node when it last had a message from that.
+    start: u64,
+    counted: BTreeMap<ProcessId, u64>,
+    /// The disclaimers that it has signed, if it signs any.
+    signed: Option<RefCell<Vec<Signed<Disclaimer>>>>,
 }
 
 impl View {
@@ -113,6 +123,21 @@ impl Environment for View {
         true
     }
 
+    fn disclaim(
+        &self,
+        (range, copy): (RangeId, CopyId),
+        term: Term,
+        last: Position,
+    ) -> Option<Signed<Disclaimer>> {
+        let disclaimer = sign(Disclaimer { range, copy, start: self.start, term, last });
+        self.signed.as_ref()?.borrow_mut().push(disclaimer.clone());
+        Some(disclaimer)
+    }
+
+    fn is_standing(&self, disclaimer: &Signed<Disclaimer>) -> bool {
+        self.counted.get(&disclaimer.signer) == Some(&disclaimer.value.start)
+    }
+
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
         if self.is_fenced { Trust::Never } else { Trust::Proved }
     }
@@ -137,6 +162,11 @@ impl Environment for View {
     fn is_seated(&self, _: RangeId, seat: Seat) -> bool {
         self.seated == Some(seat)
     }
+}
+
+/// No one checks the signature, since the liar makes up only its own.
+fn sign(value: Disclaimer) -> Signed<Disclaimer> {
+    Signed { signer: ProcessId(value.copy.0 as u16), value, signature: Default::default() }
 }
 
 pub struct Copy {
@@ -183,7 +213,6 @@ pub struct Range {
     is_eager: bool,
     empties: bool,
     is_strict: bool,
-    lists_parted: bool,
     is_traced: bool,
 }
 
@@ -224,15 +253,15 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     let [is_strict, empties, is_vouched, is_lazy] =
         [STRICT_SEEDS, EMPTIED_SEEDS, VOUCHED_SEEDS, LAZY_SEEDS].map(|it| seed & it != 0);
-    let lists_parted = seed & UNLISTED_SEEDS == 0;
+    let signed = (seed & DISCLAIMING_SEEDS != 0).then(RefCell::default);
     let (is_eager, seed) = (seed & EAGER_SEEDS != 0, seed % STRICT_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
     (range.empties, range.is_strict, range.is_eager) = (empties, is_strict, is_eager);
-    range.lists_parted = lists_parted;
     range
         .copies
         .iter_mut()
         .for_each(|it| (it.view.sends_early, it.view.is_vouched) = (seed >= EARLY_SEEDS, is_vouched));
+    range.copies.iter_mut().for_each(|it| it.view.signed = signed.clone());
     range.fail_together = seed >= TOGETHER_SEEDS;
     range.is_lazy = is_lazy || range.fail_together;
     range.is_traced = is_traced;
@@ -270,6 +299,9 @@ impl Range {
                 is_vouched: false,
                 notebook: BTreeMap::new(),
                 granted: Vec::new(),
+                start: 0,
+                counted: BTreeMap::new(),
+                signed: None,
             };
             let (member, unsynced, unmet) = (Member::start(me, disk.clone()), Vec::new(), Vec::new());
             Copy {
@@ -307,7 +339,6 @@ impl Range {
             is_eager: false,
             empties: false,
             is_strict: false,
-            lists_parted: true,
             is_traced: false,
         };
         // All have just started, and must meet before any counts as sound.
@@ -325,6 +356,26 @@ impl Range {
 
     pub fn place_of(&self, seat: Seat) -> Option<usize> {
         self.copies.iter().position(|copy| copy.member.raft.me() == seat)
+    }
+
+    fn disclaimers(&self) -> Vec<Signed<Disclaimer>> {
+        self.copies.iter().flat_map(|it| &it.view.signed).flat_map(|it| it.borrow().clone()).collect()
+    }
+
+    /// With some of all the disclaimers that honest copies have ever signed, and the liar's own.
+    pub fn some_opening(&mut self, after: Link, term: Term) -> Vec<u8> {
+        let mut all = self.disclaimers();
+        if self.copies[0].view.signed.is_some() {
+            all = all.sample(&mut self.random, 4).cloned().collect();
+            all.push(sign(Disclaimer {
+                range: RangeId(0),
+                copy: self.liar.copy,
+                start: 0,
+                term,
+                last: after.at,
+            }));
+        }
+        opening_with(&after.hash, &all)
     }
 
     pub fn new_write(&mut self) -> Vec<u8> {
@@ -437,6 +488,10 @@ impl Range {
                 format!("{} collects {} from {}", me.0, describe::position(deposit.link.at), from.0)
             });
             self.copies[at].view.keep(from, Bond::Debt, deposit);
+            // A node shows its copy the term of any deposit. This is the least that safety needs.
+            if deposit.link == deposit.passed && deposit.link.at.term < deposit.term {
+                self.drive(at, |raft, env, _| _ = raft.observe_term(deposit.term, env));
+            }
             self.drive(at, |raft, env, out| raft.review(env, out));
         }
     }
@@ -495,7 +550,7 @@ impl Range {
         (copy.durable, copy.unsynced) = (Disk::empty(self.first_shape.clone(), Data::Whole), Vec::new());
         copy.member = Member::start(me, copy.durable.clone());
         (copy.view.is_emptied, copy.view.is_fenced) = (true, true);
-        (copy.view.notebook, copy.view.out, copy.view.granted) = Default::default();
+        (copy.view.notebook, copy.view.out, copy.view.granted, copy.view.counted) = Default::default();
         self.messages.retain(|it| it.to != me);
         self.restart(at);
     }
@@ -511,6 +566,7 @@ impl Range {
         copy.member.raft.unsaved(|node, bond, deposit| copy.view.keep(node, bond, deposit));
         self.parcels.retain(|it| it.0[0] != me.node);
         copy.receipts.clear();
+        copy.view.start += 1;
         copy.unsynced.truncate(self.random.random_range(0..=copy.unsynced.len()));
         copy.unsynced.drain(..).for_each(|(disk, _)| copy.durable = disk);
         (copy.member, copy.unmet, copy.wants_image) = (Member::start(me, copy.durable.clone()), unmet, false);
@@ -564,11 +620,26 @@ impl Range {
         }
     }
 
+    /// The liar sends a copy the whole log through `end`.
+    fn lead_to(&mut self, at: usize, term: Term, end: Link, commit: Index) {
+        let slice = Slice {
+            after: ROOT.at,
+            entries: self.tree.entries(0, end).into(),
+            commit,
+            held: 0,
+            oldest: false,
+        };
+        let (to, message) = (self.raft(at).me(), RaftMessage::Append(slice));
+        self.deliver(Envelope { from: self.liar, to, term, message });
+    }
+
     pub fn deliver(&mut self, envelope: Envelope) {
         let Some(at) = self.place_of(envelope.to) else { return };
         let Envelope { from, to, term, ref message } = envelope;
         self.trace(|| format!("{} > {} in {term}: {}", from.node.0, to.node.0, describe::message(message)));
+        let start = self.place_of(from).map_or(0, |it| self.copies[it].view.start);
         let Copy { member, view, unmet, is_gone, .. } = &mut self.copies[at];
+        view.counted.insert(from.node, start);
         if *is_gone {
             let answer = Envelope { from: to, to: from, term: 0, message: RaftMessage::Gone };
             return self.messages.extend(matches!(message, RaftMessage::Ask(_)).then_some(answer));
@@ -686,10 +757,11 @@ impl Range {
         let (Copy { view, is_gone, .. }, raft) = (&self.copies[at], self.raft(at));
         let me = raft.me().node;
         let is_covered = |it: &Copy| {
-            // For 10 s a node also lists a peer for which it keeps a deposit that its copy no longer accounts for.
+            // A node also lists a peer for which it keeps a deposit that its copy no longer accounts for. By the time that
+            // ends, the peer's own node has stopped its answers.
             let deposit = it.view.notebook.get(&(me, Bond::Claim)).filter(|_| it.member.raft.me().node != me);
-            let is_parted = self.lists_parted
-                && deposit.is_some_and(|kept| it.member.raft.is_done_with(me, Bond::Claim, kept).is_none());
+            let is_parted =
+                deposit.is_some_and(|kept| it.member.raft.is_done_with(me, Bond::Claim, kept).is_none());
             let is_listed = it.view.is_out(me) || it.member.raft.untold().any(|it| it == me) || is_parted;
             let node = it.member.raft.me().node;
             !is_listed || (view.is_out(node) && view.granted.contains(&node))
@@ -771,18 +843,7 @@ impl Range {
 /// Of five voters only one passes a write, on the others' promises, and then it loses its disk. Random runs seldom get there.
 pub fn lose_the_only_disk_that_has_passed() -> Option<String> {
     let mut range = Range::new(Cast::Five, Random::seed_from_u64(0));
-    let (liar, loser) = (range.liar, range.raft(0).me());
-    let lead = |range: &mut Range, at: usize, end: Link, commit| {
-        let slice = Slice {
-            after: ROOT.at,
-            entries: range.tree.entries(0, end).into(),
-            commit,
-            held: 0,
-            oldest: false,
-        };
-        let (to, message) = (range.raft(at).me(), RaftMessage::Append(slice));
-        range.deliver(Envelope { from: liar, to, term: end.at.term, message });
-    };
+    let loser = range.raft(0).me();
     // The others hear nothing of each other.
     let run = |range: &mut Range| {
         for _ in 0..20 {
@@ -798,7 +859,7 @@ pub fn lose_the_only_disk_that_has_passed() -> Option<String> {
     range.boldness = 0;
     let opened = range.tree.grow(ROOT, 10, &opening(&ROOT.hash));
     let write = range.tree.grow(opened, 10, b"w");
-    (0..range.copies.len()).for_each(|at| lead(&mut range, at, write, 0));
+    (0..range.copies.len()).for_each(|at| range.lead_to(at, 10, write, 0));
     (0..range.copies.len()).for_each(|at| range.sync(at));
     let promises = std::mem::take(&mut range.messages).into_iter();
     promises.filter(|it| it.to == loser).for_each(|it| range.deliver(it));
@@ -807,7 +868,7 @@ pub fn lose_the_only_disk_that_has_passed() -> Option<String> {
     range.empty(0);
     run(&mut range);
     let other = range.tree.grow(opened, 11, &opening(&opened.hash));
-    lead(&mut range, 0, other, other.at.index);
+    range.lead_to(0, 11, other, other.at.index);
     run(&mut range);
     range.violation
 }
@@ -826,5 +887,5 @@ pub const VOUCHED_SEEDS: u64 = 16 << 32;
 pub const LAZY_SEEDS: u64 = 32 << 32;
 /// With this added, a deposit whose entries are on its node's disk leaves before that has synced its record of the deposit.
 pub const EAGER_SEEDS: u64 = 64 << 32;
-/// With this added, the 10 s are over for which a node lists a voter that was removed while it was out.
-pub const UNLISTED_SEEDS: u64 = 128 << 32;
+/// With this added, voters sign disclaimers, as they do under the newest rules.
+pub const DISCLAIMING_SEEDS: u64 = 256 << 32;

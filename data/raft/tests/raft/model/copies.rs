@@ -207,7 +207,7 @@ impl Local {
                 Output::FetchImage(_) => self.wants_image = true,
                 Output::Shun(other) => panic!("the honest copy {} is shunned", other.0),
                 Output::Altered(_) => unreachable!("the model alters no entry"),
-                Output::Parted(_) => {}
+                Output::Parted(_) | Output::Shortened => {}
                 Output::AtOdds(_) | Output::DroppedPassed => panic!("honest copies have different histories"),
                 Output::Probe(_)
                 | Output::Unanswered(_)
