@@ -259,7 +259,8 @@
 
 ## Decisions: trust
 
-- [A learner applies only what two voters have passed](decisions/a-learner-follows-two-voters.md). A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case.
+- [A learner applies only what two voters have passed](decisions/a-learner-follows-two-voters.md). A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case. The two that it left were mended later: the listing's end and the release.
+- [A voter signs where its log ends](decisions/disclaimers.md). A leader that returns with an unsent entry no longer waits for the voter that replaced it. What a liar could do with that voter's signature, and the three rules that stop it.
 - [Any two sets of approvers that let a node go on must meet](decisions/quorums-that-meet.md). Failover needs three approvers, or the two that a site's loss leaves. It no longer works without them, and a liar beside a cut link loses nothing.
 - [A copy remembers how far it has spoken ahead of its disk](decisions/speaking-ahead-of-the-disk.md). A term or a note that a crash took could hide the next start's deposits. Three cures cost service or broke something, and the fourth is a line on the page.
 - [Where a node's key ends](decisions/where-a-nodes-key-ends.md). At the block that replaces it, with no time of grace. Why a router's key still has 10 s.
@@ -619,6 +620,7 @@
 - [A node filled its own small disk for good](bugs/disks/churn-wedges-small-disk.md)
 - [Each copy kept memory in the size of its largest command](bugs/disks/copies-keep-tables.md)
 - [Deletes of cold, large values took a node to twice its memory](bugs/disks/delete-memory.md)
+- [Deletes waited a minute on a disk that was just short of full](bugs/disks/deletes-wait-just-short-of-full.md)
 - [A file system that reports no size took no write](bugs/disks/disk-without-size-stalls.md)
 - [An empty copy on a full disk erased another range's rows](bugs/disks/full-empty-copy-erases-neighbour.md)
 - [The node that filled first never applied the deletes](bugs/disks/full-node-never-purges.md)
@@ -870,6 +872,7 @@
 - [A queue's range never split again](bugs/repair/stale-split-key.md)
 - [A drained node that was down at its retirement erased the writes that it kept](bugs/repair/stopped-node-erases-kept-writes.md)
 - [A copy gives up a stream that could go on](bugs/repair/stream-given-up.md)
+- [A whole image was streamed to a destination that then turned it down](bugs/repair/stream-to-the-unseated.md)
 - [A node that had missed the end of its drain erased the writes that it kept](bugs/repair/undrained-node-erases-kept-writes.md)
 - [Nodes that had never run used up the limit on deaths](bugs/repair/unstarted-nodes-block-repair.md)
 - [Writers outrun a very slow new copy](bugs/repair/writers-outrun-repair.md)
@@ -926,6 +929,7 @@
 - [One old disk made a sound one count as lost](bugs/replication/one-old-disk-needs-vouch.md)
 - [A follower panicked if it trimmed an opening that it had yet to pass](bugs/replication/opening-trimmed-before-it-is-passed.md)
 - [A sound node was replaced for an outage that was not its own](bugs/replication/outage-counts-as-crash-loop.md)
+- [A voter overruled an entry of which it had yet to collect a deposit](bugs/replication/overruled-before-a-deposit.md)
 - [A laggard of a range that served was offered a pardon](bugs/replication/pardon-offered-to-laggard.md)
 - [A new key, or an old vouch, let a liar lose a write](bugs/replication/pardons-reach-too-far.md)
 - [Stalls that were over made the next failover take 15 s](bugs/replication/past-stalls-stretch-failover.md)
@@ -936,6 +940,7 @@
 - [A lying leader could have a read confirmed before it was sent](bugs/replication/read-confirmed-in-advance.md)
 - [A reboot waited beside a voter whose disk had hung while it was idle](bugs/replication/reboot-beside-idle-hung-disk.md)
 - [A reboot waited for a failed voter that had paused before](bugs/replication/reboot-waits-for-voter-that-blinked.md)
+- [A removed voter could give an old value once its peers stopped listing it](bugs/replication/removed-voter-outlasts-its-listing.md)
 - [An honest copy skipped a write that had a new number](bugs/replication/renumbered-write-skipped.md)
 - [With five copies, two voters handed a stopped range to and fro](bugs/replication/rescuers-take-turns.md)
 - [A reset of links to the approvers let both ends of a cut go on](bugs/replication/reset-links-void-claims.md)

@@ -44,3 +44,22 @@ So one crowded stretch holds all that cannot fail for want of a core. The tests 
 We did not put the short scripts beside the clients and the promises, or start more than eight clusters at once. Either would crowd checks that have bounds on time.
 
 A failed step no longer ends the run, and neither does a failed check within `lint`, `clients` or `console`. Two steps could also start `apt` at once, which fails the second, so they now take turns.
+
+## Again, at 2,574 s
+
+The parts of two runs on a quiet machine came to this. The stretches followed each other, and in most of them most cores were idle.
+
+| Stretch | Seconds | It was bound by | Now |
+|---|---|---|---|
+| Building the tests | 204 to 234 | Cores | The same. The lints yield to it |
+| The seeds | 1,119 | Its 19 tests ran one at a time, and each ended with one slow seed. One searched 200 seeds for a known issue | Eight at once, on idle cores. [That issue is fixed](../bugs/repair/stream-to-the-unseated.md) |
+| The other Rust tests | 999 | Eight clusters at once, and eight places for all the tests that only compute | Those that read no clock have left it |
+| Clients, console, promises, S3 and the upgrade | 338 and more | Their own waits | Beside the tests with clusters, three at a time |
+| The short scripts | About 250 | 2,827 s of scripts in 17 places, after two that ran alone | One runs alone |
+
+All that runs in simulated time now has the kernel's idle policy, and lasts for as long as it needs. Unlike `nice`, that policy gives up a core at once, and a waking process takes such a core for a free one.
+So a cluster's neighbours of equal rank are now up to four more clusters, where they were eight tests that compute. The optimised builds and the open bugs' scripts still end before the first of them starts, since they load the disk.
+
+We expect about 1,700 s. **No whole run had confirmed that when this was written.** Each test's time is now kept in `target/nextest`.
+
+Not chosen: more than eight tests with clusters at once, and remembering which signatures the simulator has checked. Those are a third of a seed's time, but the cache would be in the product's own check.

@@ -1,12 +1,16 @@
 //! The quick set of seeds, with real signatures.
 
+use std::fmt::Write;
+use std::ops::Range;
+
 use countersign_sim::{Mode, SEEDS_IN_CELLS, Tally, run, run_without_payments};
 use rayon::prelude::*;
-use std::fmt::Write;
 
-fn run_all(mode: Mode, seeds: impl IntoIterator<Item = u64>) -> Tally {
-    let seeds = Vec::from_iter(seeds);
-    let (mut total, count) = (Tally::default(), seeds.len() as u64);
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn run_all(mode: Mode, seeds: Range<u64>) -> Tally {
+    let (mut total, count) = (Tally::default(), seeds.end - seeds.start);
     for result in seeds.into_par_iter().map(|seed| run(seed, mode, None)).collect::<Vec<_>>() {
         total.merge(&result.unwrap_or_else(|failure| panic!("{failure}")));
     }
@@ -61,18 +65,9 @@ fn they_hold_in_cells() {
     run_all(Mode::Forks, seeds(4));
 }
 
-/// A leader is lost for good with an entry that one follower has, where the other has an earlier leader's.
-const STOPPED_RANGE: u64 = 2;
-
-#[test]
-#[should_panic(expected = "the dial is stuck")]
-fn known_issue_a_range_goes_on_after_two_leaders_have_failed_and_so_does_the_dial() {
-    run_all(Mode::Dial, [STOPPED_RANGE]);
-}
-
 #[test]
 fn they_hold_while_a_cluster_moves_into_cells_and_back() {
-    let total = run_all(Mode::Dial, (0..13).filter(|&seed| seed != STOPPED_RANGE));
+    let total = run_all(Mode::Dial, 0..13);
     let meanwhile = ["deaths", "splits", "merges"].map(|what| format!("{what} while the dial turns"));
     let steering = ["steps of the dial", "operator: dial held", "operator: no cells", "operator: drain"];
     for what in meanwhile.iter().map(String::as_str).chain(steering) {
@@ -187,15 +182,10 @@ fn no_write_is_lost_with_a_disk_while_its_other_holder_is_silent() {
 
 #[test]
 fn no_write_is_lost_with_a_disk_that_has_a_proof_beside_a_leader_that_died_before_its_own_sync() {
-    assert!(run_all(Mode::Proofs, 0..30).count("storms that outrun a leader") > 30);
-}
-
-/// A stream counts as an image only once it has ended, so no seed fails for one that is given up.
-#[test]
-#[should_panic(expected = "a repair took a second stream")]
-fn known_issue_no_stream_is_thrown_away_in_a_calm() {
-    // Few seeds do, and which they are changes with any timing.
-    let total = run_all(Mode::Proofs, 0..200);
+    let total = run_all(Mode::Proofs, 0..30);
+    assert!(total.count("storms that outrun a leader") > 30);
+    // A stream counts as an image only once it has ended, so no seed fails for one that is given up.
+    assert!(total.count("streams begun in a calm") > 0, "{total}");
     assert_eq!(total.count("streams thrown away in a calm"), 0, "a repair took a second stream");
 }
 
