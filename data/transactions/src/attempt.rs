@@ -2,9 +2,9 @@
 //! transaction begins at [`Stage::Finding`].
 //!
 //! ```text
-//! Probing ──> Locking ──> Deciding ──> Resolving <── Finding
-//!                │            │            │
-//!                └────────────┴────────────┴──> Finishing
+//! Probing ──> Queuing ──> Locking ──> Deciding ──> Resolving <── Finding
+//!                │           │            │            │
+//!                └───────────┴────────────┴────────────┴──> Finishing
 //! ```
 //!
 //! One rule keeps transactions whole: once `Decide` may have been sent, locks go only on the home's confirmed word.
@@ -21,14 +21,20 @@ use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
 use crate::jams;
-use crate::limits::{CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_FIRST_LOCK_MS, SLOWEST_LOCKING_MS};
+use crate::limits::{
+    CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_FIRST_LOCK_MS, SLOWEST_LOCKING_MS, TURN_PATIENCE_MS,
+};
 use crate::plan::step;
 
 /// What a request is for.
 pub enum Purpose {
     Probe,
+    /// With the step that gives it up.
+    Turn(Box<Finish>),
     Lock(Bytes),
-    Decide { may_share: bool },
+    Decide {
+        may_share: bool,
+    },
     Find,
     Resolve,
     Finish,
@@ -55,7 +61,9 @@ pub enum Next {
 enum Stage {
     /// One of its ranges seems to be down. Keys that it locked elsewhere would stay so until that is back.
     Probing,
-    /// In this one of its plan's rounds.
+    /// For its home's [turn](crate::turns).
+    Queuing,
+    /// In its plan's rounds, up to but not including this one.
     Locking(usize),
     Deciding,
     /// It has only one node's word that there is such a transaction.
@@ -74,6 +82,9 @@ pub struct Attempt {
     locked: Vec<Bytes>,
     /// The tags of its round of locks, in order, each with whether it has answered.
     asked: Vec<(Bytes, bool)>,
+    unanswered: usize,
+    /// While it has its home's turn, the step that gives that up.
+    turn: Option<Box<Finish>>,
     /// When it last sent a step.
     round_ms: Millis,
     /// The line at whose head it is.
@@ -102,6 +113,8 @@ impl Attempt {
             stage,
             locked: Vec::new(),
             asked: Vec::new(),
+            unanswered: 0,
+            turn: None,
             round_ms: 0,
             line: None,
             given: Vec::new(),
@@ -122,7 +135,7 @@ impl Attempt {
         let doubted = Vec::from_iter(call.plan.tags().filter(|tag| !has_probed && is_doubted(tag)).cloned());
         let mut attempt = Self::new(name, call.plan.home.clone(), Some(call), Stage::Probing);
         if doubted.is_empty() {
-            attempt.lock(0, agenda);
+            attempt.queue(agenda);
         }
         doubted
             .into_iter()
@@ -181,11 +194,24 @@ impl Attempt {
 
     /// Its call, if the result that has just come ends its round.
     pub fn call_after_round(&self, is_answer: bool) -> Option<&Call> {
-        self.call.as_deref().filter(|_| self.awaited == 1 || !is_answer)
+        let is_last = match self.stage {
+            Stage::Locking(_) => self.unanswered == 1,
+            Stage::Probing => self.awaited == 1,
+            _ => true,
+        };
+        self.call.as_deref().filter(|_| is_last || !is_answer)
     }
 
     pub fn has_call(&self) -> bool {
         self.call.is_some()
+    }
+
+    /// Whether it has lately got the turn of another transaction's home, and so expects to wait for that one.
+    pub fn follows(&self, other: &Hint, now_ms: Millis) -> bool {
+        self.turn.is_some()
+            && self.home == other.home
+            && self.name != other.name
+            && now_ms < self.round_ms + TURN_PATIENCE_MS
     }
 
     pub fn is_slow(&self, now_ms: Millis) -> bool {
@@ -199,6 +225,9 @@ impl Attempt {
         if now_ms >= self.round_ms + SLOW_FIRST_LOCK_MS {
             return true;
         }
+        if self.stage == Stage::Queuing {
+            return false;
+        }
         // Those in its line need the key that it waits for, and would only lose their chance to share the lock.
         let is_for_all =
             |tag: &Bytes| self.line.is_some() && call.plan.contended.as_deref().map(keys::group) == Some(tag);
@@ -207,6 +236,11 @@ impl Attempt {
 
     /// Keeps a lock that is slow to come from holding up keys and commands that do not need it.
     pub fn review(&mut self, is_doubted: impl Fn(&[u8]) -> bool, agenda: &mut Agenda) {
+        self.end_turn(agenda);
+        if self.stage == Stage::Queuing {
+            let needs_probe = is_doubted(&self.home) && self.has_time(agenda);
+            return if needs_probe { self.retry(0, agenda) } else { self.lock(0, agenda) };
+        }
         let Some(call) = &self.call else {
             return;
         };
@@ -241,6 +275,7 @@ impl Attempt {
             }
             (Purpose::Probe, Ok(_)) => {}
             (Purpose::Probe, Err(failure)) => self.fail(failure, agenda),
+            (Purpose::Turn(release), result) => self.absorb_turn(release, result, agenda),
             (Purpose::Lock(tag), result) => self.absorb_lock(tag, result, agenda),
             (Purpose::Decide { .. }, result) => self.absorb_decision(result, agenda),
             (Purpose::Find, Ok(Reply::Across(told))) if *told == Told::Found(true) => self.resolve(agenda),
@@ -258,7 +293,7 @@ impl Attempt {
 
     fn send(&mut self, purpose: Purpose, command: Command, agenda: &mut Agenda) {
         let deadline_ms = match (&purpose, &self.call) {
-            (Purpose::Probe | Purpose::Lock(_) | Purpose::Decide { .. }, Some(call)) => {
+            (Purpose::Probe | Purpose::Turn(_) | Purpose::Lock(_) | Purpose::Decide { .. }, Some(call)) => {
                 call.most_urgent().deadline_ms
             }
             _ => agenda.now_ms + CLEARING_PATIENCE_MS,
@@ -267,25 +302,54 @@ impl Attempt {
         agenda.next.push(Next::Send(purpose, command, deadline_ms));
     }
 
-    /// Goes on to the first round from this one that has any locks, or else to the home.
+    fn queue(&mut self, agenda: &mut Agenda) {
+        let turn = self.call.as_ref().and_then(|call| call.plan.turn(self.name));
+        let Some(lock) = turn.filter(|_| self.has_time(agenda)) else { return self.lock(0, agenda) };
+        let release = Finish { name: lock.name, home: lock.home.clone(), changes: Vec::new() };
+        self.stage = Stage::Queuing;
+        self.send(Purpose::Turn(release.into()), step(&self.home, Ask::Lock(lock)), agenda);
+    }
+
+    fn absorb_turn(&mut self, release: Box<Finish>, result: Result<Reply, Failure>, agenda: &mut Agenda) {
+        let failure = result.err().filter(|it| *it != Failure::Unknown);
+        self.turn = failure.is_none().then_some(release);
+        match failure {
+            _ if self.stage != Stage::Queuing => self.end_turn(agenda),
+            Some(failure) => self.fail(failure, agenda),
+            None => self.lock(0, agenda),
+        }
+    }
+
+    /// A turn guards no data, so this needs no word from the home.
+    fn end_turn(&mut self, agenda: &mut Agenda) {
+        if let Some(release) = self.turn.take() {
+            let round_ms = self.round_ms;
+            self.send(Purpose::Finish, step(&self.home, Ask::Finish(*release)), agenda);
+            self.round_ms = round_ms;
+        }
+    }
+
+    /// Goes on to the first round from this one that has any locks, or else to the home. With the turn, all rounds go at once.
     fn lock(&mut self, from: usize, agenda: &mut Agenda) {
         let call = self.call.as_deref().expect("only its owner takes its locks");
         if !self.has_time(agenda) {
             return self.fail(Failure::Overloaded, agenda);
         }
         if let Some(round) = (from..call.plan.rounds.len()).find(|&it| !call.plan.rounds[it].is_empty()) {
-            self.stage = Stage::Locking(round);
-            let locks = Vec::from_iter(call.plan.locks(self.name, round).map(|(tag, it)| (tag.clone(), it)));
+            let end = if self.turn.is_some() { call.plan.rounds.len() } else { round + 1 };
+            let locks =
+                Vec::from_iter(call.plan.locks(self.name, round..end).map(|(tag, it)| (tag.clone(), it)));
+            (self.stage, self.unanswered) = (Stage::Locking(end), locks.len());
             self.asked = locks.iter().map(|(tag, _)| (tag.clone(), false)).collect();
+            self.asked.sort();
             return locks.into_iter().for_each(|(tag, lock)| self.send(Purpose::Lock(tag), lock, agenda));
         }
+        self.end_turn(agenda);
         self.decide(true, agenda);
     }
 
     fn decide(&mut self, may_share: bool, agenda: &mut Agenda) {
         let call = self.call.as_deref().expect("only its owner decides it");
-        // Those that share an entry all have the least time that any of them has left.
-        let may_share = may_share && call.most_urgent().is_fresh(agenda.now_ms);
         match call.plan.decide(self.name, self.given.clone()) {
             Ok(decide) => {
                 self.stage = Stage::Deciding;
@@ -304,18 +368,19 @@ impl Attempt {
         if let Ok(at) = self.asked.binary_search_by(|(asked, _)| asked.cmp(&tag)) {
             self.asked[at].1 = true;
         }
+        self.unanswered -= 1;
         if matches!(told, Ok(Told::Granted(_)) | Err(Err(Failure::Unknown))) {
             self.locked.push(tag);
         }
-        let Stage::Locking(round) = self.stage else { return self.finish(Vec::new(), agenda) };
+        let Stage::Locking(next) = self.stage else { return self.finish(Vec::new(), agenda) };
         match told {
             Ok(Told::Granted(given)) => {
                 self.given_bytes += rows_bytes(&given);
                 self.given.extend(given);
                 if self.given_bytes > MAX_COMMAND_BYTES {
                     self.refuse(Fault::ReadsTooMuch, agenda);
-                } else if self.awaited == 0 {
-                    self.lock(round + 1, agenda);
+                } else if self.unanswered == 0 {
+                    self.lock(next, agenda);
                 }
             }
             Ok(Told::Refused(fault)) => self.refuse(fault, agenda),
@@ -431,6 +496,7 @@ impl Attempt {
 
     /// Takes these shares to their tags, and frees the locks in the others.
     fn finish(&mut self, mut shares: Vec<Share>, agenda: &mut Agenda) {
+        self.end_turn(agenda);
         (self.stage, self.may_forget) = (Stage::Finishing, !shares.is_empty());
         self.locked.retain(|tag| shares.binary_search_by(|share| share.tag.cmp(tag)).is_err());
         shares.extend(self.locked.drain(..).map(|tag| Share { tag, changes: Vec::new() }));

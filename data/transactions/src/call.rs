@@ -26,6 +26,9 @@ pub struct Client {
     pub patience_ms: Millis,
     /// Whether it is several commands that their sender can also run apart.
     pub is_batch: bool,
+    /// Whether it would take [turns](crate::turns) by itself. Small commands that have met do not, since they are part of a crowd
+    /// that takes none, and all their locks at once would be in its way.
+    pub takes_turns: bool,
 }
 
 impl Client {
@@ -72,13 +75,10 @@ pub struct Call {
 impl Call {
     /// Refuses a command that breaks a limit, as far as can be told without its rows.
     pub fn new(client: Client, command: Command, heat: &mut Heat) -> Result<Box<Self>, String> {
-        Ok(Self {
-            has_watches: !command.watches().is_empty(),
-            plan: Plan::new(command, client.since, heat)?,
-            clients: smallvec![client],
-            has_probed: false,
-        }
-        .into())
+        let has_watches = !command.watches().is_empty();
+        let plan = Plan::new(command, client.since, heat)?;
+        let clients = smallvec![Client { takes_turns: plan.takes_turns, ..client }];
+        Ok(Self { has_watches, plan, clients, has_probed: false }.into())
     }
 
     /// One transaction of commands that have no watches, and that fit in one together. It is as old as the oldest.
@@ -87,7 +87,7 @@ impl Call {
         let since = clients.iter().map(|it: &Client| it.since).min().expect("it has a member");
         let ops = ops.into_iter().flatten().collect();
         Self {
-            plan: Plan::at(home.clone(), ops, since, heat),
+            plan: Plan::at((home.clone(), clients.iter().any(|it| it.takes_turns)), ops, since, heat),
             clients,
             has_probed: false,
             has_watches: false,
@@ -126,7 +126,8 @@ impl Call {
 
     /// Names the [line](crate::lines) in which it may wait.
     pub fn line(&self) -> Option<u64> {
-        self.plan.contended.as_ref().map(|key| FixedState::default().hash_one((&self.plan.home, key)) | 1)
+        let key = Some(self.plan.contended.as_ref()?).filter(|_| !self.plan.takes_turns);
+        Some(FixedState::default().hash_one((&self.plan.home, key)) | 1)
     }
 
     /// If it locks keys of so many tags for itself alone: the hash of each.

@@ -1,7 +1,10 @@
-//! Lets the transactions that get their locks in one turn share one entry of their home.
+//! Lets transactions that have their locks share one entry of their home.
 //!
 //! A busy home's node is what limits the payments through it, and an entry costs that node more than a payment does. Each
 //! transaction has all its locks by now, so none waits for another's ranges.
+//!
+//! Among a hundred drivers, each has too few for one turn to bring two. So while a home owes an answer, the next ones gather for a
+//! part of its round trip. The slower it gets, the fewer entries it is sent. A home that owes nothing is never waited for.
 
 use std::collections::BTreeMap;
 
@@ -9,29 +12,66 @@ use countersign_kv as kv;
 use countersign_types::command::{Command, Reply};
 use countersign_types::transaction::{Ask, Decide, TagStep, Told};
 use countersign_types::{Bytes, Failure, Millis};
+use foldhash::HashMap;
 
-use crate::limits::{SHARED_ENTRY_BYTES, SHARED_ENTRY_KEYS};
+use crate::limits::*;
 use crate::plan::step;
 
 #[derive(Default)]
 struct Entry {
     attempts: Vec<usize>,
     each: Vec<Decide>,
-    deadlines_ms: Vec<Millis>,
+    /// The first and the last.
+    deadlines_ms: (Millis, Millis),
     keys: usize,
     bytes: usize,
 }
 
+/// What a home has yet to answer.
+struct Owed {
+    entries: usize,
+    /// When it was sent the latest, when it last answered or began to owe, and how long that answer took.
+    sent_ms: Millis,
+    heard_ms: Millis,
+    trip_ms: Millis,
+}
+
+impl Owed {
+    fn is_due(&self, now_ms: Millis) -> bool {
+        let trip_ms = self.trip_ms.max(now_ms.saturating_sub(self.heard_ms));
+        now_ms.saturating_sub(self.sent_ms) >= (trip_ms / ENTRIES_PER_TRIP).min(LONGEST_GATHERING_MS)
+    }
+}
+
+/// What must be given back with an entry's result.
+pub struct Trip {
+    home: Bytes,
+    sent_ms: Millis,
+}
+
 #[derive(Default)]
-pub struct Decisions(BTreeMap<Bytes, Vec<Entry>>);
+pub struct Decisions {
+    gathered: BTreeMap<Bytes, Vec<Entry>>,
+    owed: HashMap<Bytes, Owed>,
+    /// When it last found that no more were due, unless something has happened since.
+    checked_ms: Option<Millis>,
+    /// How long the latest answer took.
+    pub trip_ms: Millis,
+}
 
 impl Decisions {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.gathered.is_empty()
     }
 
     /// Returns the command if it must go by itself.
-    pub fn add(&mut self, attempt: usize, command: Command, deadline_ms: Millis) -> Option<Command> {
+    pub fn add(
+        &mut self,
+        attempt: usize,
+        command: Command,
+        deadline_ms: Millis,
+        now_ms: Millis,
+    ) -> Option<Command> {
         let (keys, bytes) = (kv::command_keys(&command), kv::command_bytes(&command));
         let fits = |it: &Entry| it.keys + keys <= SHARED_ENTRY_KEYS && it.bytes + bytes <= SHARED_ENTRY_BYTES;
         let Command::Across(asked) = command else { return Some(command) };
@@ -41,23 +81,58 @@ impl Decisions {
             }
             TagStep { tag, ask } => return Some(step(&tag, ask)),
         };
-        let entries = self.0.entry(home).or_default();
-        let mut entry = entries.pop_if(|last| fits(last)).unwrap_or_default();
+        let deadlines_ms =
+            |it: &Entry| (it.deadlines_ms.0.min(deadline_ms), it.deadlines_ms.1.max(deadline_ms));
+        let are_near = |(first_ms, last_ms): (Millis, Millis)| {
+            last_ms - first_ms <= last_ms.saturating_sub(now_ms) / SHARED_DEADLINE_PARTS
+        };
+        let entries = self.gathered.entry(home).or_default();
+        let entry = match entries.iter().rposition(|it| fits(it) && are_near(deadlines_ms(it))) {
+            Some(at) => &mut entries[at],
+            None => entries.push_mut(Entry { deadlines_ms: (deadline_ms, deadline_ms), ..Entry::default() }),
+        };
         entry.attempts.push(attempt);
         entry.each.push(decide);
-        entry.deadlines_ms.push(deadline_ms);
-        entries.push(Entry { keys: entry.keys + keys, bytes: entry.bytes + bytes, ..entry });
+        (entry.deadlines_ms, entry.keys, entry.bytes) =
+            (deadlines_ms(entry), entry.keys + keys, entry.bytes + bytes);
+        self.checked_ms = None;
         None
     }
 
-    /// Each step to send, with its attempts and its deadline.
-    pub fn take(&mut self) -> impl Iterator<Item = (Vec<usize>, Command, Millis)> + use<> {
-        std::mem::take(&mut self.0).into_iter().flat_map(|(home, entries)| {
-            entries.into_iter().map(move |Entry { attempts, mut each, deadlines_ms, .. }| {
+    /// Each step that is due, with its attempts and its deadline.
+    pub fn take(&mut self, now_ms: Millis) -> Vec<(Vec<usize>, Trip, Command, Millis)> {
+        let mut steps = Vec::new();
+        if self.checked_ms.replace(now_ms) == Some(now_ms) {
+            return steps;
+        }
+        for (home, entries) in Vec::from_iter(
+            self.gathered.extract_if(.., |home, _| self.owed.get(home).is_none_or(|it| it.is_due(now_ms))),
+        ) {
+            let first = Owed { entries: 0, sent_ms: now_ms, heard_ms: now_ms, trip_ms: 0 };
+            let owed = self.owed.entry(home.clone()).or_insert(first);
+            (owed.entries, owed.sent_ms) = (owed.entries + entries.len(), now_ms);
+            for Entry { attempts, mut each, deadlines_ms, .. } in entries {
                 let ask = if each.len() == 1 { Ask::Decide(each.remove(0)) } else { Ask::DecideEach(each) };
-                (attempts, step(&home, ask), deadlines_ms.into_iter().min().unwrap_or(0))
-            })
-        })
+                let trip = Trip { home: home.clone(), sent_ms: now_ms };
+                steps.push((attempts, trip, step(&home, ask), deadlines_ms.0));
+            }
+        }
+        steps
+    }
+
+    pub fn note_result(&mut self, Trip { home, sent_ms }: Trip, now_ms: Millis) {
+        let owed = self.owed.get_mut(&home).expect("it was sent");
+        *owed = Owed {
+            entries: owed.entries - 1,
+            heard_ms: now_ms,
+            trip_ms: now_ms.saturating_sub(sent_ms),
+            ..*owed
+        };
+        self.trip_ms = owed.trip_ms;
+        if owed.entries == 0 {
+            self.owed.remove(&home);
+        }
+        self.checked_ms = None;
     }
 }
 

@@ -86,6 +86,14 @@ impl Heat {
         Some(self.count(want)).filter(|&count| count >= HOT_COUNT).unwrap_or(0)
     }
 
+    /// The tag of the busiest written key, if all drivers are likely to find the same.
+    pub fn busiest_tag<'a>(&self, wants: &'a [Want]) -> Option<&'a [u8]> {
+        let counts = wants.iter().filter(is_written).map(|want| (self.of(want), keys::group(&want.key)));
+        let hot = Vec::from_iter(counts.filter(|(count, _)| *count > 0));
+        let &(top, tag) = hot.iter().max()?;
+        hot.iter().all(|&(count, other)| other == tag || stands_out(top, count)).then_some(tag)
+    }
+
     /// The key whose tag is to be the home: the last of the hottest written ones. A hot key that needs a lock to itself
     /// goes before a hotter one that an `ADD` can share.
     ///

@@ -8,8 +8,9 @@
 //! has its locks. Commands that need a tag which is *stuck* share another line, since they would hold up the first for nothing.
 //! One with watches cannot run with others, so those take turns in a line for each such key.
 //!
-//! A payment between a customer and its bank [forms no chain](crate::plan::Plan::is_anchored), and stays out. A transaction has one
-//! home, so running those of several banks together would lock banks that no one locks otherwise.
+//! A transaction has one home, so running the payments of several banks together would lock banks that no one locks otherwise. All
+//! their other payments would block, and keep the keys jammed. So commands that are [anchored](crate::plan::Plan::is_anchored)
+//! have such lines for each home. One that locks a single tag forms no chain, and stays out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -70,12 +71,13 @@ impl Jams {
 
     /// The line that a call must wait in, if it needs anything that is jammed.
     pub fn line(&self, call: &Call) -> Option<u64> {
-        if self.keys.is_empty() || call.plan.is_anchored {
+        if self.keys.is_empty() || (call.plan.is_anchored && call.plan.width() == 1) {
             return None;
         }
         let stuck = call.plan.tags().map(hash).filter(|tag| self.tags.contains_key(tag)).min();
         let jammed = || call.keys().map(hash).filter(|key| self.keys.contains_key(key)).min();
         let (name, line) = stuck.map(|tag| (tag, STUCK_LINE)).or_else(|| Some((jammed()?, JAMMED_LINE)))?;
-        Some(if call.has_watches { name & !1 } else { line })
+        let line = if call.plan.is_anchored { hash(&call.plan.home) ^ line } else { line };
+        Some(if call.has_watches { name } else { line } & !1)
     }
 }

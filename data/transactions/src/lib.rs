@@ -15,7 +15,7 @@
 //! - `plan` divides a command into steps, and `heat` chooses its home.
 //! - `gate` holds a command back until its nodes' `window`s have room, or until `waits` has it refused.
 //! - `jams` gathers the commands whose keys are fought over, and `echoes` spares it needless recoveries.
-//! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`.
+//! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`. Wide ones take `turns`.
 //! - `decisions` puts several attempts' commits in one entry, and `doubts` keeps those whose fate is unknown.
 //! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
@@ -35,6 +35,7 @@ mod plan;
 mod points;
 mod reading;
 mod timing;
+mod turns;
 mod waits;
 mod window;
 
@@ -50,7 +51,7 @@ use slab::Slab;
 
 use attempt::{Agenda, Attempt, Next, Purpose};
 use call::{Call, Client};
-use decisions::Decisions;
+use decisions::{Decisions, Trip};
 use doubts::Doubts;
 use echoes::Echoes;
 use gate::{Gate, Kind, Sent, Work};
@@ -115,6 +116,7 @@ enum Request {
     },
     Decisions {
         attempts: Vec<usize>,
+        trip: Trip,
     },
     /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
     Forget,
@@ -149,6 +151,8 @@ pub struct Driver {
     echoes: Echoes,
     /// The calls whose next attempts are about to begin, each with the line at whose head it is.
     due: VecDeque<(Box<Call>, Option<u64>)>,
+    /// The lines whose wide heads have left, and when. To make the next takes long, so their last steps are sent first.
+    vacated: Vec<(u64, Millis)>,
     /// Those that are due at the next review.
     paused: VecDeque<(Box<Call>, Option<u64>)>,
     readings: Slab<Reading>,
@@ -206,7 +210,15 @@ impl Driver {
         self.last_since = if is_in_order { self.last_since + 1 } else { since };
         let ops = if let Command::Atomic { ops, .. } = &command { Some(ops.len()) } else { None };
         let deadline_ms = now.steady_ms.saturating_add(patience_ms);
-        let client = Client { tag, ops, since: self.last_since, deadline_ms, patience_ms, is_batch };
+        let client = Client {
+            tag,
+            ops,
+            since: self.last_since,
+            deadline_ms,
+            patience_ms,
+            is_batch,
+            takes_turns: false,
+        };
         if command.writes() || command.ops().is_empty() {
             return self.submit_locking(ranges, now, client, command);
         }
@@ -230,7 +242,7 @@ impl Driver {
         sent.into_iter().for_each(|sent| self.gate.note_result(sent, result.is_ok(), now));
         let waiting = match &request {
             Request::Step { attempt, .. } => std::slice::from_ref(attempt),
-            Request::Decisions { attempts } => attempts,
+            Request::Decisions { attempts, .. } => attempts,
             _ => &[],
         };
         for call in waiting.iter().filter_map(|&it| self.attempts[it].call_after_round(result.is_ok())) {
@@ -254,7 +266,8 @@ impl Driver {
                 self.attempts[attempt].absorb(purpose, decode(result), agenda);
                 self.carry_out(ranges, now, attempt);
             }
-            Request::Decisions { attempts } => {
+            Request::Decisions { attempts, trip } => {
+                self.decisions.note_result(trip, now.steady_ms);
                 for (result, attempt) in
                     decisions::results(attempts.len(), decode(result)).into_iter().zip(attempts)
                 {
@@ -287,6 +300,11 @@ impl Driver {
 
     /// For one that keeps an older transaction waiting.
     pub fn handle_in_the_way(&mut self, ranges: &mut impl Ranges, now: Now, hint: Hint) {
+        if turns::are_taken_by(hint.name)
+            && self.attempts.iter().any(|(_, it)| it.follows(&hint, now.steady_ms))
+        {
+            return;
+        }
         let Some(&place) = self.driven.get(&hint.name) else { return self.recover(ranges, now, hint) };
         if self.attempts[place].give_way(&mut Agenda { next: &mut self.next, now_ms: now.steady_ms }) {
             self.carry_out(ranges, now, place);
@@ -300,6 +318,10 @@ impl Driver {
         if now.steady_ms >= self.reviewed_ms + REVIEW_MS {
             self.review(ranges, now);
         }
+        while let Some((line, _)) = self.vacated.pop_if(|(_, at_ms)| *at_ms != now.steady_ms) {
+            self.fill(line, now);
+            self.begin(ranges, now);
+        }
         while let Some(mut work) = self.gate.next(ranges) {
             if let Work::Reading(reading) = &mut work {
                 reading.drop_points();
@@ -307,10 +329,11 @@ impl Driver {
             self.start(ranges, now, work);
             self.begin(ranges, now);
         }
-        for (attempts, command, deadline_ms) in self.decisions.take() {
-            self.send(ranges, now, Request::Decisions { attempts }, command, deadline_ms);
+        for (attempts, trip, command, deadline_ms) in self.decisions.take(now.steady_ms) {
+            self.send(ranges, now, Request::Decisions { attempts, trip }, command, deadline_ms);
         }
-        if now.steady_ms < self.finished.1 + FORGET_AFTER_MS {
+        let (least_ms, most_ms) = FORGET_AFTER_MS;
+        if now.steady_ms < self.finished.1 + (2 * self.decisions.trip_ms).clamp(least_ms, most_ms) {
             return;
         }
         for (home, names) in std::mem::take(&mut self.finished.0) {
@@ -335,6 +358,7 @@ impl Driver {
             && self.decisions.is_empty()
             && self.resting.is_empty()
             && self.paused.is_empty()
+            && self.vacated.is_empty()
             && self.finished.0.is_empty()
             && self.done.is_empty()
     }
@@ -421,7 +445,7 @@ impl Driver {
             Request::Step { purpose: Purpose::Lock(_) | Purpose::Decide { .. }, .. } => {
                 Some((Kind::Planned, 1))
             }
-            Request::Decisions { attempts } => Some((Kind::Planned, attempts.len() as u32)),
+            Request::Decisions { attempts, .. } => Some((Kind::Planned, attempts.len() as u32)),
             Request::Finish(_) => Some((Kind::Write, 1)),
             Request::Read { .. } => Some((Kind::Read, 1)),
             Request::Step { .. } | Request::Forget => None,
@@ -510,12 +534,19 @@ impl Driver {
         }
     }
 
+    /// For a line whose head has left.
+    fn fill(&mut self, line: u64, now: Now) {
+        let next = self.lines.advance(line, &self.heat, &self.gate, now.steady_ms);
+        self.due.extend(next.map(|call| (call, Some(line))));
+    }
+
     /// Begins the attempts that are due. One that ends at once may make others due.
     fn begin(&mut self, ranges: &mut impl Ranges, now: Now) {
         while let Some((mut call, line)) = self.due.pop_front() {
             self.timing.enter(&call.clients, Phase::Retries, now.steady_ms);
             call.plan.omits_other_ids = !ranges.has(Feature::IdsInAllTags);
-            self.last_number = self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000));
+            let least = self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000));
+            self.last_number = turns::number(least, call.plan.takes_turns);
             let name = Name { number: self.last_number, driver: self.id };
             let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
             let place =
@@ -557,7 +588,7 @@ impl Driver {
                 Next::Send(purpose, command, deadline_ms) => {
                     let may_share = matches!(purpose, Purpose::Decide { may_share: true });
                     let alone = if may_share {
-                        self.decisions.add(place, command, deadline_ms)
+                        self.decisions.add(place, command, deadline_ms, now.steady_ms)
                     } else {
                         Some(command)
                     };
@@ -586,7 +617,7 @@ impl Driver {
         // Others wait behind it only while it needs its locks, and not for long.
         let attempt = &mut self.attempts[place];
         let is_leaving = !attempt.has_call() || attempt.is_slow(now.steady_ms);
-        let line = attempt.line.take_if(|_| is_leaving);
+        let (line, is_wide) = (attempt.line.take_if(|_| is_leaving), turns::are_taken_by(attempt.name));
         if let Some(may_forget) = self.attempts[place].ending() {
             let Attempt { name, home, .. } = self.attempts.remove(place);
             if self.driven.get(&name) == Some(&place) {
@@ -604,10 +635,10 @@ impl Driver {
             self.counters.retries += 1;
             self.last_number = self.last_number.max(floor.saturating_sub(1));
             self.due.push_back((call, line));
-        } else if let Some(call) =
-            line.and_then(|line| self.lines.advance(line, &self.heat, &self.gate, now.steady_ms))
-        {
-            self.due.push_back((call, line));
+        } else if is_wide {
+            self.vacated.extend(line.map(|line| (line, now.steady_ms)));
+        } else if let Some(line) = line {
+            self.fill(line, now);
         }
         self.due.extend(apart.map(|call| (call, None)));
         if let Some(mut call) = probed {

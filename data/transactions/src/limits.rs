@@ -75,9 +75,9 @@ pub const SMALL_COMMAND_BYTES: usize = 64 << 10;
 /// busy at once. A reader's key cannot lock, and has as many tries again after each review.
 pub const READ_TRIES: u32 = 16;
 
-/// Finished transactions are gathered for this long, so that a busy home logs one `Forget` for many. A snapshot waits
-/// for them, so it is short.
-pub const FORGET_AFTER_MS: Millis = 10;
+/// Finished transactions are gathered for two round trips within these bounds, so that a busy home logs one `Forget` for many. A
+/// snapshot waits for them, and leaders name those that grow old.
+pub const FORGET_AFTER_MS: (Millis, Millis) = (10, 80);
 pub const FORGOTTEN_AT_ONCE: usize = 1_000;
 
 /// The sets of counters of how often keys are written, the counters in each, and the writes after which all are halved. So one in
@@ -98,11 +98,20 @@ pub const REFUSED_LOOKS: u32 = 2;
 /// A transaction with at least this many hot tags locks the hottest first, and by itself. One that locks so many tags of
 /// any kind is *wide*: others that want its keys wait in its line.
 pub const CROWDED_TAGS: usize = 3;
+/// One with that many hot keys takes [turns](crate::turns) if it locks at least this many tags. A turn costs two entries.
+pub const TURN_TAGS: usize = 8;
+/// The holder of a turn waits this long for the one before, however old it is. That one has all its locks, and is about to finish.
+pub const TURN_PATIENCE_MS: Millis = 100;
 /// A command that locks fewer tags than this holds none while it waits. It can stop no wide one, and so stays out of its line.
 pub const JOINING_TAGS: usize = 2;
 /// The most keys and bytes of the transactions that share one entry of their home. Any that has more goes by itself.
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
+/// A busy home gets about this many entries of one driver in each of its round trips, and one at least so often.
+pub const ENTRIES_PER_TRIP: Millis = 3;
+pub const LONGEST_GATHERING_MS: Millis = 30;
+/// Those that share an entry all have the least time that any of them has left. None loses more than one in so many parts of that.
+pub const SHARED_DEADLINE_PARTS: Millis = 6;
 /// Commands of one millisecond get ages a microsecond apart, which may run ahead of the date by this many.
 pub const MOST_AGES_AHEAD: u64 = MAX_TRANSACTIONS as u64;
 /// An unknown outcome that no one has asked about for so many reviews is forgotten. That is no time, since a router may be paused.

@@ -1,6 +1,7 @@
 //! Divides a command into the steps that each of its attempts takes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use countersign_kv::locks::{self, tag_of};
 use countersign_kv::{self as kv, Change, reordered};
@@ -11,6 +12,7 @@ use countersign_types::{Bytes, keys};
 
 use crate::heat::{Heat, stands_out};
 use crate::limits::{CROWDED_TAGS, HEAT_TOLERANCE, SMALL_COMMAND_BYTES};
+use crate::turns;
 
 /// Whether the command names keys of several tags.
 pub fn is_across(command: &Command) -> bool {
@@ -50,8 +52,9 @@ pub struct Plan {
     /// The busiest key that it locks for itself alone. A command with watches has none, since it cannot run
     /// together with others.
     pub contended: Option<Bytes>,
-    /// It locks one tag, and its home is far busier than that. So it never waits while it holds a lock, unless others lock the home.
+    /// Its home is far busier than all that it locks. To run it with commands of another home would lock that busy key.
     pub is_anchored: bool,
+    pub takes_turns: bool,
     decide: Decide,
     // UNTIL-SIGNED: the release before knows neither that operation nor a shared lock on an id.
     /// Whether the present attempt's steps leave out all that looks for ids in other tags.
@@ -72,8 +75,13 @@ impl Plan {
         let ops = seeking_ids(ops);
         let (name, wants) = (Name::default(), locks::wants(&ops, &watches));
         heat.note(ops.iter().flat_map(kv::changes).filter_map(|(key, change)| change.and(Some(key))));
-        let busiest = keys::group(&heat.home(&wants).ok_or("the command names no key")?.key);
-        let home = too_large_to_lock(&wants).unwrap_or_else(|| busiest.into());
+        let home = match (too_large_to_lock(&wants), turns::home(&wants, heat).filter(|_| !has_watches)) {
+            (Some(tag), _) => (tag, false),
+            (None, Some(tag)) => (tag, true),
+            (None, None) => {
+                (keys::group(&heat.home(&wants).ok_or("the command names no key")?.key).into(), false)
+            }
+        };
         let plan = Self::divide(
             home,
             Decide { name, since, ops, watches, given: Vec::new(), only_repeats: false },
@@ -84,25 +92,33 @@ impl Plan {
         // Checking its steps means making them. A small command has no step that could be too large.
         if bytes > SMALL_COMMAND_BYTES || has_watches {
             plan.decide(name, Vec::new())?;
-            (0..plan.rounds.len())
-                .flat_map(|round| plan.locks(name, round))
-                .try_for_each(|(_, lock)| kv::check(&lock))?;
+            plan.locks(name, 0..plan.rounds.len()).try_for_each(|(_, lock)| kv::check(&lock))?;
         }
         Ok(plan)
     }
 
     /// For operations that are known to be within the limits. They get another home if they name no key of this one,
     /// which may be full or down. So do those with many hot keys, which must choose as other drivers would.
-    pub fn at(home: Bytes, ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
+    pub fn at((home, may_take_turns): (Bytes, bool), ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
         let ops = seeking_ids(ops);
         let (wants, (name, watches, given)) = (locks::wants(&ops, &[]), Default::default());
-        let is_named = wants.iter().any(|want| *tag_of(want.space, &want.key) == *home);
-        let own = if is_named && heat.rivals(&wants).len() < CROWDED_TAGS { None } else { heat.home(&wants) };
-        let home = own.map_or(home, |want| keys::group(&want.key).into());
+        let home = may_take_turns
+            .then(|| turns::home(&wants, heat))
+            .flatten()
+            .map(|tag| (tag, true))
+            .unwrap_or_else(|| {
+                let is_named = wants.iter().any(|want| *tag_of(want.space, &want.key) == *home);
+                let own = if is_named && heat.rivals(&wants).len() < CROWDED_TAGS {
+                    None
+                } else {
+                    heat.home(&wants)
+                };
+                (own.map_or(home, |want| keys::group(&want.key).into()), false)
+            });
         Self::divide(home, Decide { name, since, ops, watches, given, only_repeats: false }, wants, heat)
     }
 
-    fn divide(home: Bytes, mut decide: Decide, wants: Vec<Want>, heat: &Heat) -> Self {
+    fn divide((home, takes_turns): (Bytes, bool), mut decide: Decide, wants: Vec<Want>, heat: &Heat) -> Self {
         let (mut locks, name, since) = (BTreeMap::<Bytes, Lock>::new(), decide.name, decide.since);
         let (mut home_heat, mut locked_heat) = (0, 0);
         for want in wants {
@@ -137,7 +153,7 @@ impl Plan {
         let busiest =
             exclusive.filter(|it| may_share && it.space == Space::Data).max_by_key(|it| heat.count(it));
         let contended = busiest.map(|want| want.key.clone());
-        let is_anchored = locks.len() == 1 && home_heat / HEAT_TOLERANCE >= locked_heat.max(1);
+        let is_anchored = home_heat / HEAT_TOLERANCE >= locked_heat.max(1);
         let (mut cold, mut hot): (Vec<_>, Vec<_>) =
             locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
         // Transactions that each took some of many hot keys would mostly wait for each other, and start again.
@@ -164,7 +180,7 @@ impl Plan {
         if let Some([(_, lock)]) = rounds.iter_mut().map(Vec::as_mut_slice).find(|it| !it.is_empty()) {
             lock.is_only_one = true;
         }
-        Self { home, rounds, contended, is_anchored, decide, omits_other_ids: false }
+        Self { home, rounds, contended, is_anchored, takes_turns, decide, omits_other_ids: false }
     }
 
     /// Changes it so that it can pass a full tag, and give a repeat its first reply. Returns false if it cannot be a repeat, or
@@ -202,9 +218,17 @@ impl Plan {
         self.decide.ops
     }
 
-    pub fn locks(&self, name: Name, round: usize) -> impl Iterator<Item = (&Bytes, Command)> {
-        self.rounds[round].iter().map(move |(tag, lock)| {
-            let mut lock = Lock { name, ..lock.clone() };
+    /// The lock on its home's [turn](turns).
+    pub fn turn(&self, name: Name) -> Option<Lock> {
+        let other = self.tags().nth(1).filter(|_| self.takes_turns)?;
+        Some(turns::lock(name, self.decide.since, &self.home, other.clone()))
+    }
+
+    /// Those of these rounds, to be sent together.
+    pub fn locks(&self, name: Name, rounds: Range<usize>) -> impl Iterator<Item = (&Bytes, Command)> {
+        let is_one_round = rounds.len() == 1;
+        self.rounds[rounds].iter().flatten().map(move |(tag, lock)| {
+            let mut lock = Lock { name, is_only_one: lock.is_only_one && is_one_round, ..lock.clone() };
             lock.wants.retain(|it| !self.omits_other_ids || (it.space, it.mode) != (Space::Once, Mode::Read));
             (tag, step(tag, Ask::Lock(lock)))
         })

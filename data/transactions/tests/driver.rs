@@ -1,10 +1,12 @@
 //! What the driver asks of its router, step by step.
 
+use std::collections::BTreeMap;
+
 use countersign_transactions::{Driver, Ranges};
 use countersign_types::command::{Command, Effect, Fault, Glimpse, Mark, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::transaction::{Ask, TagStep, Told};
+use countersign_types::transaction::{Ask, Name, TagStep, Told};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Failure, Feature, Millis, Now, ProcessId, RangeId};
 
@@ -325,6 +327,170 @@ fn a_date_that_was_once_ahead_makes_no_later_command_younger() {
     assert!(
         matches!(rig.asked.0.last(), Some((_, TagStep { ask: Ask::Lock(lock), .. })) if lock.since == 5_000)
     );
+}
+
+const WIDE: [&str; 9] = ["bank", "c1", "c2", "c3", "c4", "c5", "c6", "c7", "c8"];
+
+fn at(steady_ms: Millis) -> Now {
+    Now { steady_ms, ..NOW }
+}
+
+impl Rig {
+    /// The first of these keys is the busiest, and the next three are busy too.
+    fn wide() -> Self {
+        let mut rig = Self::default();
+        (0..10).for_each(|_| [&WIDE[..4], &["bank", "z"]].into_iter().for_each(|keys| rig.set(keys)));
+        while !rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).is_empty() {}
+        rig.set(&WIDE);
+        rig
+    }
+
+    fn count(&self, is_such: impl Fn(&TagStep) -> bool) -> usize {
+        self.asked.0.iter().filter(|(_, step)| is_such(step)).count()
+    }
+}
+
+#[test]
+fn a_wide_command_takes_its_homes_turn_and_then_all_its_locks_and_gives_up_the_turn_before_it_commits() {
+    let mut rig = Rig::wide();
+    assert_eq!(rig.grant(), ["bank"]);
+    assert_eq!(rig.count(|step| matches!(&step.ask, Ask::Lock(it) if it.is_only_one)), 0);
+    let mut locked = rig.grant();
+    locked.sort();
+    assert_eq!(locked, WIDE[1..]);
+    let [(_, TagStep { ask: Ask::Finish(turn), .. }), (_, TagStep { ask: Ask::Decide(decide), .. })] =
+        &rig.asked.0[..]
+    else {
+        panic!("{:?}", rig.asked.0)
+    };
+    assert!(turn.name != decide.name && turn.changes.is_empty() && rig.count(|step| step.tag == "bank") == 2);
+}
+
+#[test]
+fn the_holder_of_a_turn_has_patience_with_the_one_before_and_with_no_other() {
+    let mut rig = Rig::wide();
+    rig.grant();
+    let Ask::Lock(lock) = std::mem::take(&mut rig.asked.0).remove(0).1.ask else { panic!() };
+    let mut is_heeded = |number, home: &str, now| {
+        let hint = Hint { name: Name { number, driver: 9 }, home: home.into(), tag: Some("c1".into()) };
+        rig.driver.handle_in_the_way(&mut rig.asked, now, hint);
+        rig.asked.0.pop().is_some()
+    };
+    let wide = lock.name.number;
+    assert!(!is_heeded(wide, "bank", at(50)));
+    assert!(
+        is_heeded(wide + 1, "bank", at(50))
+            && is_heeded(wide, "z", at(50))
+            && is_heeded(wide, "bank", at(100))
+    );
+}
+
+#[test]
+fn a_turn_that_never_comes_stops_no_command_and_a_late_one_is_given_up() {
+    let mut rig = Rig::wide();
+    let turn = std::mem::take(&mut rig.asked.0);
+    rig.driver.advance(&mut rig.asked, at(900));
+    assert!(rig.asked.0.is_empty());
+    rig.driver.advance(&mut rig.asked, at(1_000));
+    while rig.count(|step| matches!(step.ask, Ask::Lock(_))) > 0 {
+        rig.answer(at(1_000), Told::Granted(Vec::new()));
+    }
+    assert!(matches!(
+        &std::mem::replace(&mut rig.asked.0, turn)[..],
+        [(_, TagStep { ask: Ask::Decide(_), .. })]
+    ));
+    rig.answer(at(1_000), Told::Granted(Vec::new()));
+    assert!(rig.only_unlocks());
+}
+
+#[test]
+fn a_holder_whose_locks_are_slow_gives_up_its_turn() {
+    let mut rig = Rig::wide();
+    rig.grant();
+    rig.asked.0.clear();
+    rig.driver.advance(&mut rig.asked, at(200));
+    assert!(rig.only_unlocks());
+}
+
+#[test]
+fn jammed_batches_of_different_banks_never_lock_a_bank() {
+    for passed_ms in [100, 500] {
+        let mut rig = Rig::default();
+        for (at, bank) in ["y", "z"].into_iter().cycle().take(100).enumerate() {
+            rig.set(&[&format!("c{at}"), bank]);
+        }
+        while !rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch)).is_empty() {}
+        // Each bank's commit is passed by a later step of the same node.
+        ["y", "z"].into_iter().for_each(|bank| rig.set(&[&format!("a{bank}"), bank]));
+        rig.grant();
+        rig.asked.0.clear();
+        let later = at(passed_ms);
+        rig.driver.submit(
+            &mut rig.asked,
+            later,
+            (0, PATIENCE_MS),
+            Command::One(Write::Delete { keys: vec!["d".into(), "e".into()] }.into()),
+        );
+        rig.answer(later, Told::Refused(Fault::ReadsTooMuch));
+        rig.driver.advance(&mut rig.asked, at(passed_ms + 20));
+        for (at, bank) in ["y", "z"].into_iter().cycle().take(8).enumerate() {
+            rig.set(&[&format!("f{at}"), &format!("g{at}"), bank]);
+        }
+        assert!(rig.driver.waiting() > 0, "the banks are jammed");
+        while !rig.asked.0.is_empty() {
+            assert_eq!(rig.count(|step| step.tag == "y" || step.tag == "z"), 0);
+            rig.answer(at(passed_ms + 20), Told::Refused(Fault::ReadsTooMuch));
+        }
+    }
+}
+
+/// One payment comes every `gap_ms` for two seconds, and has its lock after `lock_ms`. Returns how many entries of commits and of
+/// `Forget` its home gets, which answers after `trip_ms`, and the longest that a commit was kept from it.
+fn entries_at_home(gap_ms: Millis, lock_ms: Millis, trip_ms: Millis) -> (usize, usize, Millis) {
+    let (mut rig, mut due, mut granted) = (Rig::default(), Vec::<(Millis, _, _)>::new(), BTreeMap::new());
+    let (mut commits, mut forgets, mut kept_ms) = (0, 0, 0);
+    for now_ms in 0..2_000 + lock_ms {
+        if now_ms % gap_ms == 0 && now_ms < 2_000 {
+            let pairs = vec![(format!("c{now_ms}").into(), "1".into()), ("z".into(), "1".into())];
+            let pay = Command::One(Write::SetMany { pairs }.into());
+            rig.driver.submit(&mut rig.asked, at(now_ms), (0, PATIENCE_MS), pay);
+        }
+        for (_, request, told) in due.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
+            rig.driver.absorb(&mut rig.asked, at(now_ms), request, Ok(Reply::Across(Box::new(told)).into()));
+        }
+        rig.driver.advance(&mut rig.asked, at(now_ms));
+        for (request, step) in rig.asked.0.drain(..) {
+            let decided = Told::Decided { values: vec![Value::Ok], read: Some(Vec::new()) };
+            commits += usize::from(!step.is_ending() && step.tag == "z");
+            forgets += usize::from(matches!(step.ask, Ask::Forget(_)));
+            kept_ms = step.decisions().iter().map(|it| now_ms - granted[&it.name]).fold(kept_ms, Millis::max);
+            let (took_ms, told) = match step.ask {
+                Ask::Lock(lock) => {
+                    granted.insert(lock.name, now_ms + lock_ms);
+                    (lock_ms, Told::Granted(Vec::new()))
+                }
+                Ask::Decide(_) => (trip_ms, decided),
+                Ask::DecideEach(each) => (trip_ms, Told::Each(vec![decided; each.len()])),
+                _ => (trip_ms, Told::Done),
+            };
+            due.push((now_ms + took_ms, request, told));
+        }
+    }
+    (commits, forgets, kept_ms)
+}
+
+#[test]
+fn a_slow_home_gets_few_entries_even_of_late_commands_and_a_quick_or_idle_one_is_not_waited_for() {
+    let (commits, _, kept_ms) = entries_at_home(5, 1, 60);
+    assert!(commits <= 110 && kept_ms <= 20, "{commits} entries, and a wait of {kept_ms} ms");
+    let (late, ..) = entries_at_home(20, 600, 90);
+    assert!(late <= 70, "{late} entries");
+    assert_eq!([entries_at_home(1, 1, 2).2, entries_at_home(100, 1, 60).2], [0, 0]);
+}
+
+#[test]
+fn a_slow_home_is_seldom_told_to_forget() {
+    assert!((1..=25).contains(&entries_at_home(5, 1, 60).1));
 }
 
 /// A reader's router, with a range for each key.

@@ -27,6 +27,8 @@ const PAYERS: usize = 3;
 pub const CLIENTS: usize = PAYERS + 2;
 /// One payment in so many is repeated in another order.
 const REPEAT_EVERY: usize = 4;
+/// One in so many also names so many busy keys and tags that it takes its home's turn.
+const WIDE_EVERY: usize = 16;
 const COUNT_BITS: usize = 20;
 const SNAPSHOT_LIFE_MS: u64 = 8_000;
 
@@ -148,6 +150,12 @@ impl Payers {
         };
         let mut steps = Vec::from_iter(self.postings(payer).iter().map(step));
         steps.rotate_left(first);
+        // No one writes these keys. Each use counts, so the first three are busy at once, and one stands out.
+        let spare =
+            |at: usize| Step { key: key(at % LETTERS, &format!("spare{at}")), kind: StepKind::Delete };
+        if self.sent[payer].len() % WIDE_EVERY == WIDE_EVERY - 1 {
+            steps.extend([0, 0, 0, 0, 1, 2].repeat(8).into_iter().chain(3..9).map(spare));
+        }
         let id = format!("{payer}-{}", self.sent[payer].len()).into();
         Command::One(Op::Once { id, write: Write::Steps { steps }.into() })
     }

@@ -12,7 +12,7 @@
 //! at a time, which shares nothing. That one is [`Packed`].
 
 use countersign_types::disk::Space;
-use countersign_types::transaction::{Mode, Name, Since, Want};
+use countersign_types::transaction::{Mode, Name, Need, Since, Want};
 use countersign_types::{Bytes, codec, keys};
 use serde::{Deserialize, Serialize};
 
@@ -145,10 +145,13 @@ pub struct Packed {
 }
 
 impl Packed {
-    /// An id that it only looks for may as well be its own, since only a repeat names that too.
+    /// An id that it only looks for may as well be its own, since only a repeat names that too. One that it does not even read is a
+    /// busy home's turn, and a packed holder would take all that tag's commands off their short paths.
     pub(super) fn fits(wants: &[Want]) -> bool {
-        wants.len() <= u32::BITS as usize
-            && wants.iter().all(|it| it.mode == Mode::Write || it.space == Space::Once)
+        let fits = |it: &Want| {
+            if it.space == Space::Once { it.need != Need::Nothing } else { it.mode == Mode::Write }
+        };
+        wants.len() <= u32::BITS as usize && wants.iter().all(fits)
     }
 
     pub(super) fn decode(stored: &[u8]) -> Option<Self> {

@@ -15,12 +15,15 @@ mod world;
 
 use world::{Seen, World};
 
+/// For every so many runs there is one more, whose transfers are wide enough to take turns.
+const WIDE_RUNS_PART: u64 = 50;
+
 #[test]
 fn one_real_time_order_explains_every_run() {
     let runs = std::env::var("RUNS").map_or(20_000, |runs| runs.parse().expect("RUNS is a number"));
     let mut seen = Seen::default();
-    for seed in 0..runs {
-        if let Err(why) = World::new(seed, &mut seen).run() {
+    for seed in 0..runs + runs / WIDE_RUNS_PART {
+        if let Err(why) = World::new(seed, seed >= runs, &mut seen).run() {
             panic!("seed {seed}: {why}");
         }
     }
@@ -28,5 +31,5 @@ fn one_real_time_order_explains_every_run() {
     for (what, times) in &seen {
         assert!(*times >= runs / 1_000, "the runs seldom had {what}");
     }
-    assert_eq!(seen.len(), 17, "the runs never had something");
+    assert_eq!(seen.len(), 21, "the runs never had something");
 }

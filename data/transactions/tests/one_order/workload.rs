@@ -29,6 +29,7 @@ pub struct Workload<'a> {
     /// How many tags it uses, and how many in four of its postings are `ADD` steps.
     pub tags: usize,
     pub adds: u32,
+    pub is_wide: bool,
 }
 
 impl Workload<'_> {
@@ -117,6 +118,15 @@ impl Workload<'_> {
             ];
             let step = Step { key: self.any_key(), kind: kinds.choose(self.random).unwrap().clone() };
             steps.insert(self.random.random_range(0..=2), step);
+        }
+        // Each use of a key counts, so these make three balances busy at once, and one the busiest.
+        let busy = (0..48).map(|at| Step {
+            key: key([0, 1, 2, 1, 1, 1][at % 6], "balance"),
+            kind: StepKind::Adjust { delta: 0, floor: None },
+        });
+        let others = (0..6).map(|at| Step { key: format!("e{at}").into(), kind: StepKind::Absent });
+        if self.is_wide {
+            steps.extend(busy.chain(others));
         }
         Write::Steps { steps }
     }

@@ -71,11 +71,16 @@ impl Ranges for Mail<'_> {
     }
 }
 
+fn is_turn_row(space: Space, key: &[u8]) -> bool {
+    space == Space::Once && kv::once::parts(key).is_some_and(|(_, id)| id.is_empty())
+}
+
 pub struct World<'a> {
     random: Random,
     seen: &'a mut Seen,
     time: u64,
     is_calm: bool,
+    is_wide: bool,
     table: Table,
     /// When each key was last written, which is what a range's marks tell.
     written: BTreeMap<Bytes, u64>,
@@ -91,7 +96,7 @@ pub struct World<'a> {
 }
 
 impl<'a> World<'a> {
-    pub fn new(seed: u64, seen: &'a mut Seen) -> Self {
+    pub fn new(seed: u64, is_wide: bool, seen: &'a mut Seen) -> Self {
         let mut random = Random::seed_from_u64(seed);
         Self {
             table: workload::first_rows(&mut random),
@@ -99,6 +104,7 @@ impl<'a> World<'a> {
             seen,
             time: 0,
             is_calm: false,
+            is_wide,
             written: BTreeMap::new(),
             range_of: [0, 1, 2, 3],
             resolved: vec![Resolved::default(); TAGS.len()],
@@ -143,12 +149,15 @@ impl<'a> World<'a> {
 
     fn storm(&mut self) {
         let (tags, adds) = (self.random.random_range(2..=TAGS.len()), self.random.random_range(0..=4));
-        let mut commands = Workload { random: &mut self.random, tags, adds }.commands(COMMANDS);
-        let pace = self.random.random_range(2..30);
+        let mut commands =
+            Workload { random: &mut self.random, tags, adds, is_wide: self.is_wide }.commands(COMMANDS);
+        // A wide command has about so many times the steps.
+        let length = if self.is_wide { 5 } else { 1 };
+        let pace = length * self.random.random_range(2..30);
         let [hints, faults, deaths, shapes] =
-            [20, 30, 150, 40].map(|odds| odds << self.random.random_range(0..4) >> 1);
+            [20, 30, 150, 40].map(|odds| (length * odds) << self.random.random_range(0..4) >> 1);
         let mut snapshots = 3;
-        for _ in 0..COMMANDS as u32 * pace + 120 {
+        for _ in 0..COMMANDS as u32 * pace + 120 * length {
             self.time += 1;
             if let Some(command) = commands.pop_if(|_| self.random.random_ratio(1, pace)) {
                 self.submit(command);
@@ -378,15 +387,28 @@ impl<'a> World<'a> {
             self.table.0.contains_key(&(Space::Locks, locks::rows::lock_key(Space::Data, key)[..].into()))
         };
         let joins = locks::wanted_by(command).iter().any(|it| is_shared(&it.mode) && is_held(&it.key));
+        let lock = if let Some(Ask::Lock(lock)) = ask { Some(lock) } else { None };
+        let is_turn = lock.is_some_and(|it| is_turn_row(it.wants[0].space, &it.wants[0].key));
+        let is_lock_in_turn = lock
+            .is_some_and(|it| self.turns().any(|turn| Name { number: turn.number + 1, ..turn } == it.name));
+        let awaits_turn = |(_, other): &(Asker, Command)| {
+            matches!((other, lock), (Command::Across(step), Some(it)) if matches!(&step.ask, Ask::Lock(turn)
+                if is_turn_row(turn.wants[0].space, &turn.wants[0].key) && Name { number: turn.name.number + 1, ..turn.name } == it.name))
+        };
+        self.note("an attempt that goes on without its turn", self.requests.iter().any(awaits_turn));
+        let ends_turn = matches!(ask, Some(Ask::Finish(it)) if self.turns().any(|turn| turn == it.name));
         let (reply, written) = self.table.run_packing(command, self.random.random_ratio(3, 4));
         if let Reply::Locked(_) = reply {
             self.note("a command that waits", true);
+            self.note("a wait for a turn", is_turn);
+            self.note("a holder of the turn that waits", is_lock_in_turn);
             return None;
         }
         locks::resolved_by(&reply).into_iter().for_each(|name| self.resolved[range].insert(name));
         let is_orphan =
             matches!(ask, Some(Ask::Finish(it)) if self.drivers[it.name.driver as usize].is_none());
         self.note("a share of a dead driver", is_orphan && !written.is_empty());
+        self.note("a turn of a dead driver", is_orphan && ends_turn);
         self.note("an ADD beside another", joins);
         let told = if let Reply::Across(told) = &reply { Some(&**told) } else { None };
         self.note("a commit", matches!(told, Some(Told::Decided { .. })));
@@ -402,6 +424,13 @@ impl<'a> World<'a> {
         self.note("a false hint", told == Some(&Told::Found(false)));
         self.written.extend(written.into_iter().map(|key| (key, self.time)));
         Some(reply)
+    }
+
+    /// The names under which turns are held.
+    fn turns(&self) -> impl Iterator<Item = Name> {
+        let holders =
+            self.table.lock_rows().filter(|_| self.is_wide).filter_map(|(key, value)| holder_in(key, value));
+        holders.filter(|(.., it)| is_turn_row(it.locks[0].0, &it.locks[0].1)).map(|(_, name, _)| name)
     }
 
     /// Every holder, with its age, and every outcome.

@@ -16,6 +16,7 @@ mod room;
 mod snapshots;
 mod timing;
 mod together;
+mod turns;
 
 use countersign_types::charter::RulesVersion;
 use countersign_types::command::{Command, Fault, Op, Reply, Step, StepKind, Value, Write};
