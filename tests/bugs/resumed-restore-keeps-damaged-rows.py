@@ -41,8 +41,9 @@ with (
             if "/parts/" in self.path:
                 readings.append(self.path)
                 if len(readings) == 2:
+                    assert b"{acct:0000}" in body  # Compression leaves the first key as it is.
                     body, status = (
-                        (b"", 403) if CONTROL else (body.replace(b"{acct:0500}", b"{acct:0501}"), 200)
+                        (b"", 403) if CONTROL else (body.replace(b"{acct:0000}", b"{acct:0001}"), 200)
                     )  # One bit.
             self.send_response(status)
             for header in [

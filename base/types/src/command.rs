@@ -4,6 +4,7 @@ use std::{iter, slice};
 
 use serde::{Deserialize, Serialize};
 
+use crate::items::Items;
 use crate::restore::{RestoreStep, Standing};
 use crate::snapshot::{At, Manage, Managed, RangeReply, RangeStep, Read};
 use crate::transaction::{Ask, Decide, Lock, Since, TagStep, Told};
@@ -231,7 +232,7 @@ pub struct Piece {
     /// The part of the span that the range holds.
     pub span: Span,
     /// Its keys come first, and then its ids.
-    pub items: Vec<Item>,
+    pub items: Items,
     /// `None` in the last piece.
     pub next: Option<Cursor>,
 }
@@ -570,6 +571,8 @@ pub enum Fault {
         "{0}, so this command was not run; only its transaction's known ONCE ids got their first replies"
     )]
     LeftOut(Lack),
+    #[error("a batch of the restore is malformed, so none of it was written")]
+    Malformed,
 }
 
 /// Why there was no room for a transaction.

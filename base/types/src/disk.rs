@@ -211,10 +211,12 @@ pub enum Queue {
     Image,
     /// The same, and its scans also check the parts of tables that only lookups read. On a ledger that costs as much again.
     Comparison,
+    /// A piece of a backup. It is read as an image is, and keeps no repair waiting.
+    Export,
 }
 
 impl Queue {
-    pub const COUNT: usize = 5;
+    pub const COUNT: usize = 6;
 }
 
 pub const OPEN_TABLES_MIN: usize = 256;
@@ -242,6 +244,11 @@ pub trait Staged: Any + Send {
 
     /// Follows the last row.
     fn seal(&mut self) -> Result<bool, DiskError>;
+}
+
+/// As [`Store::write_sorted`] takes them.
+pub fn lent(rows: &[(Bytes, Bytes)]) -> Vec<(&[u8], &[u8])> {
+    rows.iter().map(|(key, value)| (&key[..], &value[..])).collect()
 }
 
 /// A key's value or its absence, if that is at hand in memory.
@@ -312,7 +319,7 @@ pub trait Store: Rows {
 
     /// Writes rows whose keys ascend within `span`. It is far cheaper than a `write` for each if nothing else in
     /// the span has been written lately.
-    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]);
+    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]);
 
     /// It has no rows yet. The call takes constant time.
     fn stage(&mut self) -> Box<dyn Staged>;

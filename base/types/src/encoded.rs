@@ -147,6 +147,8 @@ pub enum Form {
     Snapshots,
     /// One range's part in those.
     SnapshotStep,
+    /// A piece of a backup, whose reply is large.
+    Export,
     /// It goes to the range below its key, or to the last range.
     Below,
     Last,
@@ -293,6 +295,7 @@ impl From<Command> for EncodedCommand {
             Command::Atomic { watches, ops } if watches.is_empty() => (Form::Transaction, &ops[..]),
             Command::Atomic { ops, .. } => (Form::Guarded, &ops[..]),
             Command::At(at) if let Read::One(op) = &at.read => (aim, std::slice::from_ref(op)),
+            Command::At(at) if matches!(at.read, Read::Export(_)) => (Form::Export, &[][..]),
             Command::Watch { .. } => (Form::Watch, &[][..]),
             Command::Point { .. } => (Form::Point, &[][..]),
             Command::Look(read) => (Form::Look, &read.ops[..]),

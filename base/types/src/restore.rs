@@ -5,6 +5,7 @@ use std::mem::discriminant;
 use serde::{Deserialize, Serialize};
 
 use crate::command::Item;
+use crate::items::CompressedItems;
 use crate::{Bytes, Hash, Millis, Span};
 
 /// Drawn at random when a restore begins, so that a process left over from an earlier one can change nothing.
@@ -179,6 +180,18 @@ pub enum RestoreStep {
     Advance { restore: Box<Restore>, span: Span, from: Vec<Option<Stage>>, to: Option<Stage> },
     /// Replies with [`Standing`].
     Replay(Replay),
+    /// Replies with [`Standing`].
+    Fill(Fill),
+}
+
+/// As a [`Replay`] with no deltas, of items that all have values. The stages must differ.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fill {
+    pub restore: RestoreId,
+    pub span: Span,
+    pub from: Stage,
+    pub to: Stage,
+    pub items: CompressedItems,
 }
 
 /// Changes from the feed, for the part of `span` that lies in the range at its start. The range makes them, and takes that
@@ -210,14 +223,15 @@ impl RestoreStep {
     pub fn key(&self) -> &[u8] {
         match self {
             Self::Advance { span, .. } | Self::ReleasedAdvance { span, .. } => &span.start,
-            Self::Replay(replay) => &replay.span.start,
+            Self::Replay(Replay { span, .. }) | Self::Fill(Fill { span, .. }) => &span.start,
             Self::Load(_, items) | Self::Erase(_, items) => items.first().map_or(&[], |item| &item.key),
         }
     }
 
+    /// Those that are not compressed.
     pub fn items(&self) -> &[Item] {
         match self {
-            Self::Advance { .. } | Self::ReleasedAdvance { .. } => &[],
+            Self::Advance { .. } | Self::ReleasedAdvance { .. } | Self::Fill(_) => &[],
             Self::Load(_, items) | Self::Erase(_, items) | Self::Replay(Replay { items, .. }) => items,
         }
     }

@@ -2,6 +2,7 @@
 
 use countersign_types::command::{Command, Effect, Export, Fault, Item, Piece, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::items::{ItemView, Items};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Span, keys};
 
@@ -10,10 +11,15 @@ use crate::once::{self, Kept};
 use crate::{Clock, item_bytes, span_in};
 
 /// What an item counts for against the bounds on commands and replies.
-pub fn weight(Item { key, id, value }: &Item) -> usize {
+pub fn weight(item: &Item) -> usize {
+    weight_of(item.view())
+}
+
+#[inline]
+fn weight_of(ItemView { key, id, value }: ItemView) -> usize {
     // An id is stored under its group, which escaping can double.
-    let id_bytes = id.as_ref().map_or(0, |id| key.len() + item_bytes(id));
-    item_bytes(key) + id_bytes + item_bytes(value.as_deref().unwrap_or_default())
+    let id_bytes = id.map_or(0, |id| key.len() + item_bytes(id));
+    item_bytes(key) + id_bytes + item_bytes(value.unwrap_or_default())
 }
 
 /// Reads the next piece. It ends early, perhaps empty, once it has passed `tombstones_max` deleted keys.
@@ -23,7 +29,8 @@ pub(crate) fn export(
     tombstones_max: usize,
     rows: &mut dyn Rows,
 ) -> Result<Piece, DiskError> {
-    let mut piece = Piece { span: span.intersection(bounds), items: Vec::new(), next: None };
+    let mut piece =
+        Piece { span: span.intersection(bounds), items: Items::with_capacity(PIECE_BYTES), next: None };
     let (mut bytes, mut tombstones) = (0, 0);
     for space in [Space::Data, Space::Once].into_iter().filter(|&space| space >= from.space) {
         let start = if space == from.space { from.key.clone() } else { Bytes::new() };
@@ -37,38 +44,50 @@ pub(crate) fn export(
                 piece.next = Some(Cursor { space, key: Bytes::copy_from_slice(key) });
                 return false;
             }
-            let copy = Bytes::copy_from_slice;
-            match value.and_then(|value| item(space, copy(key), copy(value))) {
-                Some(item) => {
-                    bytes += weight(&item);
-                    piece.items.push(item);
-                }
-                None => tombstones += 1,
-            }
+            let add = |item: ItemView| {
+                bytes += weight_of(item);
+                piece.items.push(item);
+            };
+            tombstones += usize::from(value.and_then(|value| with_item((space, key, value), add)).is_none());
             true
         })?;
     }
     Ok(piece)
 }
 
-/// A stored row as a backup holds it, or `None` if no command could have stored it.
+/// Lends `take` a stored row as a backup holds it, unless no command could have stored it.
+#[inline]
+fn with_item<T>((space, key, value): (Space, &[u8], &[u8]), take: impl FnOnce(ItemView) -> T) -> Option<T> {
+    let (key, id) = match space {
+        Space::Data => (key.into(), None),
+        _ => once::parts_in_place(key).map(|(group, id)| (group, Some(id)))?,
+    };
+    Some(take(ItemView { key: &key, id, value: Some(value) }))
+}
+
 fn item(space: Space, key: Bytes, value: Bytes) -> Option<Item> {
-    let value = Some(value);
-    if space == Space::Data {
-        return Some(Item { key, id: None, value });
-    }
-    once::parts(&key).map(|(key, id)| Item { key, id: Some(id), value })
+    with_item((space, &key, &value), |item| item.into())
 }
 
 /// Where a range stores an item.
-pub(crate) fn row_of(Item { key, id, .. }: &Item) -> (Space, Bytes) {
-    id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)))
+pub(crate) fn row_of(item: &Item) -> (Space, Bytes) {
+    place_of(item.view())
+}
+
+#[inline]
+pub(crate) fn place_of(ItemView { key, id, .. }: ItemView) -> (Space, Bytes) {
+    id.map_or_else(|| (Space::Data, key.into()), |id| (Space::Once, once::key(key, id)))
 }
 
 /// The item as a restore loads it.
 pub fn undated(item: Item) -> Item {
-    let Some(kept) = item.id.as_ref().and(item.value.as_deref()).and_then(Kept::decode) else { return item };
-    Item { value: Some(Kept { since_ms: once::UNDATED, ..kept }.encode()), ..item }
+    Item { value: undated_value(item.view()).or(item.value), ..item }
+}
+
+/// What a restore loads in place of the item's value, if it is an id's.
+#[inline]
+pub fn undated_value(item: ItemView) -> Option<Bytes> {
+    Some(Kept { since_ms: once::UNDATED, ..Kept::decode(item.id.and(item.value)?)? }.encode())
 }
 
 /// Adds the leading items that ascend within `bounds`, and returns their number. An item that is there already counts,

@@ -61,6 +61,7 @@ pub fn only_deletes(command: &Command) -> bool {
         // A backup is most wanted when disks are full, and keeps no old values while nothing is written.
         Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
         Command::Purge { .. } | Command::Cancel { .. } => true,
+        Command::Restore(step) if matches!(**step, RestoreStep::Fill(_)) => false,
         Command::Restore(step) => {
             step.items().iter().all(|item| item.value.is_none())
                 && !matches!(&**step, RestoreStep::Replay(it) if !it.deltas.is_empty())

@@ -5,6 +5,7 @@
 //! runs it and compares, so a result may depend on nothing but the command, the live rows and the [`Clock`].
 
 pub mod backup;
+pub mod bulk;
 mod changes;
 mod draft;
 mod evaluate;
@@ -31,8 +32,8 @@ pub use evaluate::{read, write};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
     MAX_COMMAND_BYTES, MAX_COMMAND_KEYS, MAX_EFFECTS, MAX_ID_BYTES, MAX_READ_BYTES, MAX_REPLY_BYTES,
-    are_one_group, check, check_item, check_key_count, check_op, check_tag_count, check_total, command_bytes,
-    command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
+    are_one_group, check, check_item, check_key_count, check_op, check_tag_count, check_total, check_view,
+    command_bytes, command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;
 pub use rows::{depends_on, describe_row};

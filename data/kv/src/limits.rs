@@ -1,8 +1,9 @@
 //! The bounds on a command and on its reply.
 
 use countersign_types::command::{Command, Condition, Item, Op, Reply, StepKind, Value, Write};
+use countersign_types::items::ItemView;
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
-use countersign_types::restore::{Replay, RestoreStep};
+use countersign_types::restore::{Fill, Replay, RestoreStep};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Bytes, Span, codec};
 
@@ -181,6 +182,9 @@ fn any_command_bytes(command: &Command) -> usize {
                 .chain(items.iter().map(backup::weight))
                 .sum()
         }
+        Command::Restore(step) if let RestoreStep::Fill(Fill { items, .. }) = &**step => {
+            items.plain_bytes.max(codec::size(step))
+        }
         Command::Restore(step) if step.items().is_empty() => codec::size(step),
         Command::Restore(step) => step.items().iter().map(backup::weight).sum(),
         Command::Across(step) => locks::step_bytes(step),
@@ -199,6 +203,7 @@ pub fn command_keys(command: &Command) -> usize {
         Command::Restore(step) if let RestoreStep::Replay(it) = &**step => {
             (it.items.len() + it.deltas.len()).max(1)
         }
+        Command::Restore(step) if let RestoreStep::Fill(it) = &**step => it.items.count.max(1),
         Command::Restore(step) => step.items().len().max(1),
         Command::Across(step) => locks::step_keys(step),
         _ => 1,
@@ -242,7 +247,7 @@ fn any_reply_bytes(reply: &Reply) -> usize {
             pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
         }
         Reply::Purged { rest } => ITEM_OVERHEAD_BYTES + codec::size(rest),
-        Reply::Piece(piece) => piece.items.iter().map(backup::weight).sum(),
+        Reply::Piece(piece) => ITEM_OVERHEAD_BYTES + piece.items.bytes().len(),
         Reply::Snapshot(range) => ITEM_OVERHEAD_BYTES + codec::size(range),
         Reply::Snapshots(managed) => ITEM_OVERHEAD_BYTES + codec::size(managed),
         Reply::Restore(standing) => ITEM_OVERHEAD_BYTES + codec::size(standing),
@@ -300,6 +305,12 @@ fn check_any(command: &Command) -> Result<(), String> {
                 Err("a replay that adds deltas must change the stage, or a repeat would add them again"
                     .into())
             }
+            // Only a change of stage keeps later entries from being worked out without its rows.
+            RestoreStep::Fill(it) if it.from == it.to => {
+                Err("a restore's batch must change the stage".into())
+            }
+            // Its items are checked where they are expanded.
+            RestoreStep::Fill(_) => check_total(command_bytes(command)),
             RestoreStep::Replay(Replay { items, deltas, .. }) => {
                 items.iter().try_for_each(check_item)?;
                 deltas.iter().try_for_each(|(key, _)| check_key(key))?;
@@ -331,13 +342,18 @@ fn check_bounds(span: &Span) -> Result<(), String> {
 }
 
 /// Checks that an item from a backup is one that clients' commands could have made.
-pub fn check_item(Item { key, id, value }: &Item) -> Result<(), String> {
+pub fn check_item(item: &Item) -> Result<(), String> {
+    check_view(item.view())
+}
+
+#[inline]
+pub fn check_view(ItemView { key, id, value }: ItemView) -> Result<(), String> {
     check_key(key)?;
     let Some(id) = id else {
-        return check_size("value", value.as_ref().map_or(0, Bytes::len), MAX_VALUE_BYTES);
+        return check_size("value", value.map_or(0, <[u8]>::len), MAX_VALUE_BYTES);
     };
     check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
-    match value.as_ref().map(|value| Kept::decode(value)) {
+    match value.map(Kept::decode) {
         Some(None) => Err("a kept ONCE id does not decode".into()),
         _ => Ok(()),
     }

@@ -10,6 +10,8 @@
 //! which sorts as the groups do. A range's ids therefore lie in one span, and splits and moves carry them
 //! like any other data.
 
+use std::borrow::Cow;
+
 use countersign_types::command::{Effect, Fault, Op, Recall, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::restore::Closed;
@@ -121,8 +123,15 @@ pub(crate) fn has_zero(text: &[u8]) -> bool {
 
 /// The group and the id that [`key`] joined.
 pub fn parts(key: &[u8]) -> Option<(Bytes, Bytes)> {
-    let (group, rest) = unescape(key);
-    Some((group.into(), Bytes::copy_from_slice(rest.strip_prefix(&END_OF_GROUP)?)))
+    parts_in_place(key).map(|(group, id)| (group[..].into(), id.into()))
+}
+
+#[inline]
+pub(crate) fn parts_in_place(key: &[u8]) -> Option<(Cow<'_, [u8]>, &[u8])> {
+    let rest = after_group(key);
+    let group = &key[..key.len() - rest.len()];
+    let group = if has_zero(group) { unescape(group).0.into() } else { group.into() };
+    Some((group, rest.strip_prefix(&END_OF_GROUP)?))
 }
 
 /// The group that a stored id belongs to.

@@ -7,14 +7,14 @@
 use countersign_types::command::{Command, Effect, Fault, Item, Reply, Route, Value};
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
 use countersign_types::feed::{BySpan, Change, Tape};
-use countersign_types::restore::{Closed, Replay, Restore, RestoreId, RestoreStep, Stage, Standing};
+use countersign_types::restore::{Closed, Fill, Replay, Restore, RestoreId, RestoreStep, Stage, Standing};
 use countersign_types::snapshot::Phase;
 use countersign_types::{Bytes, Span, codec, keys};
 
 use crate::draft::Draft;
-use crate::limits::{MAX_CLOSED_BYTES, PIECE_BYTES};
+use crate::limits::{MAX_CLOSED_BYTES, MAX_COMMAND_BYTES, PIECE_BYTES};
 use crate::snapshot::{List, versions};
-use crate::{Clock, backup, item_bytes, parse_integer};
+use crate::{Clock, backup, bulk, check_view, item_bytes, parse_integer};
 
 /// Whether the command could see or change a key that is closed.
 #[inline]
@@ -61,7 +61,7 @@ pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Re
     let after = match step {
         RestoreStep::Load(id, _) if admits(id, [Stage::Writing, Stage::Written]) => return None,
         RestoreStep::Erase(id, _) if admits(id, [Stage::Clearing, Stage::Erasing]) => return None,
-        RestoreStep::Replay(_) => return None,
+        RestoreStep::Replay(_) | RestoreStep::Fill(_) => return None,
         RestoreStep::Load(..) | RestoreStep::Erase(..) => None,
         RestoreStep::Advance { restore, span, from, to }
         | RestoreStep::ReleasedAdvance { restore, span, from, to } => {
@@ -156,11 +156,12 @@ pub(crate) fn run(
         RestoreStep::Replay(step) => {
             Ok(change(step, bounds, source, effects)?.map_or(Value::Ok, Value::Fault))
         }
+        RestoreStep::Fill(_) => Ok(Value::Ok),
         _ => erase(step.items(), bounds, source, effects),
     }
 }
 
-/// Runs the one step that changes both rows and the list.
+/// Runs a step that changes both rows and the list.
 pub fn replay(
     step: &Replay,
     closed: &[Closed],
@@ -168,13 +169,44 @@ pub fn replay(
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
-    let (before, span) = (within(bounds, closed), step.span.intersection(bounds));
-    let is_due =
-        |it: &&Closed| (it.restore.id, it.stage) == (step.restore, step.from) && it.span.covers(&span);
-    let moved = |it: &Closed| advance(&before, &it.restore, &span, &[Some(step.from)], Some(step.to));
+    let change = |span: &Span| change(step, span, source, effects);
+    change_if_due((step.restore, &step.span), [step.from, step.to], closed, bounds, change)
+}
+
+/// The same for a batch of a backup, whose rows become one effect in [`bulk`].
+pub fn fill(
+    step: &Fill,
+    closed: &[Closed],
+    bounds: &Span,
+    effects: &mut Vec<Effect>,
+) -> Result<Reply, DiskError> {
+    let change = |span: &Span| {
+        let Some(mut items) = step.items.expand(MAX_COMMAND_BYTES) else { return Ok(Some(Fault::Malformed)) };
+        let mut are_sound = true;
+        items.retain(|item, _| {
+            are_sound &= item.value.is_some() && check_view(item).is_ok();
+            span.contains(item.key)
+        });
+        effects.extend((are_sound && !items.is_empty()).then(|| bulk::effect(span, &items)));
+        Ok((!are_sound).then_some(Fault::Malformed))
+    };
+    change_if_due((step.restore, &step.span), [step.from, step.to], closed, bounds, change)
+}
+
+/// Has `change` make its changes in the range's part of `span`, if all of that is at the first stage, and takes it to the second.
+fn change_if_due(
+    (restore, span): (RestoreId, &Span),
+    [from, to]: [Stage; 2],
+    closed: &[Closed],
+    bounds: &Span,
+    change: impl FnOnce(&Span) -> Result<Option<Fault>, DiskError>,
+) -> Result<Reply, DiskError> {
+    let (before, span) = (within(bounds, closed), span.intersection(bounds));
+    let is_due = |it: &&Closed| (it.restore.id, it.stage) == (restore, from) && it.span.covers(&span);
+    let moved = |it: &Closed| advance(&before, &it.restore, &span, &[Some(from)], Some(to));
     let after = before.iter().find(is_due).map(moved).filter(|after| codec::size(after) <= MAX_CLOSED_BYTES);
     if after.is_some()
-        && let Some(fault) = change(step, &span, source, effects)?
+        && let Some(fault) = change(&span)?
     {
         return Ok(Reply::One(Value::Fault(fault)));
     }

@@ -75,6 +75,7 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
                 step.items.iter().map(backup::row_of).any(|it| it.0 == space && *it.1 == *key)
                     || (space == Space::Data && step.deltas.iter().any(|(named, _)| **named == *key))
             }
+            RestoreStep::Fill(fill) => crate::span_in(space, &fill.span).contains(key),
             _ => true,
         },
         _ => true,

@@ -4,6 +4,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::{Space, Store};
 use countersign_types::{Bytes, Span, keys};
 
+use crate::bulk::Bulk;
 use crate::owns;
 use crate::snapshot::{self, List, list_key, versions};
 
@@ -17,6 +18,9 @@ pub fn store(
     (bounds, keeping): (&Span, &mut Option<u64>),
     store: &mut dyn Store,
 ) {
+    if let Some(bulk) = Bulk::among(effects) {
+        return store_bulk(&bulk, (bounds, keeping), store);
+    }
     if effects.len() >= LEAST_BATCH_ROWS && keeping.is_none() && store_batch(effects, bounds, store).is_some()
     {
         return;
@@ -37,19 +41,47 @@ pub fn store(
     }
 }
 
+/// Each stretch of ascending rows goes to the store whole, unless old values must be kept.
+fn store_bulk(bulk: &Bulk, (bounds, keeping): (&Span, &mut Option<u64>), to: &mut dyn Store) {
+    let (mut rows, mut stretch) = (bulk.rows().peekable(), Vec::with_capacity(bulk.count));
+    while let Some((space, key, value)) = rows.next() {
+        let goes_on = rows.peek().is_some_and(|(next_space, next, _)| *next_space == space && *next > key);
+        stretch.push((key, value));
+        if goes_on {
+            continue;
+        }
+        let row =
+            |(key, value): &(Bytes, &[u8])| Effect { space, key: key.clone(), value: Some((*value).into()) };
+        let [first, last] = [0, stretch.len() - 1].map(|at| row(&stretch[at]));
+        if stretch.len() >= LEAST_BATCH_ROWS
+            && keeping.is_none()
+            && owns(bounds, &first)
+            && owns(bounds, &last)
+        {
+            let span = Span { start: first.key, end: Some(keys::successor(&last.key)) };
+            to.write_sorted(
+                space,
+                &span,
+                &Vec::from_iter(stretch.iter().map(|(key, value)| (&key[..], *value))),
+            );
+        } else {
+            store(&Vec::from_iter(stretch.iter().map(row)), (bounds, keeping), to);
+        }
+        stretch.clear();
+    }
+}
+
 /// `None` unless the effects put rows in ascending order, as those of a restore do.
-fn store_batch(
-    effects: &[Effect<impl AsRef<[u8]> + Clone + Into<Bytes>>],
-    bounds: &Span,
-    store: &mut dyn Store,
-) -> Option<()> {
+fn store_batch(effects: &[Effect<impl AsRef<[u8]>>], bounds: &Span, store: &mut dyn Store) -> Option<()> {
     let space = Some(effects.first()?.space).filter(|space| *space != Space::Past)?;
     let is_fit = effects.iter().all(|it| it.space == space && it.value.is_some() && owns(bounds, it))
         && effects.is_sorted_by(|lower, upper| lower.key.as_ref() < upper.key.as_ref());
-    let rows =
-        is_fit.then_some(effects)?.iter().cloned().filter_map(|it| Some((it.key.into(), it.value?.into())));
-    let rows: Vec<(Bytes, Bytes)> = rows.collect();
-    let span = Span { start: rows.first()?.0.clone(), end: Some(keys::successor(&rows.last()?.0)) };
+    let rows = is_fit
+        .then_some(effects)?
+        .iter()
+        .filter_map(|it| Some((it.key.as_ref(), it.value.as_ref()?.as_ref())));
+    let rows = Vec::from_iter(rows);
+    let span = Span { start: rows.first()?.0.into(), end: Some(keys::successor(rows.last()?.0)) };
     store.write_sorted(space, &span, &rows);
     Some(())
 }

@@ -105,7 +105,7 @@ pub const fn max_reads(queue: Queue) -> usize {
     match queue {
         Queue::Lookup => 4096,
         Queue::Listing => 1024,
-        Queue::Walk => 128,
+        Queue::Walk | Queue::Export => 128,
         Queue::Image | Queue::Comparison => 256,
     }
 }

@@ -260,7 +260,7 @@ fn error_kind(fault: Fault) -> &'static str {
         Fault::LeftOut(Lack::Disk) => "DISKFULL",
         Fault::LeftOut(Lack::Tag) => "TAGFULL",
         Fault::LeftOut(Lack::Fence) => "FENCED",
-        Fault::LeftOut(Lack::Size) => "ERR",
+        Fault::LeftOut(Lack::Size) | Fault::Malformed => "ERR",
         Fault::NoSnapshot => "NOSNAPSHOT",
         Fault::WriteOnce => "NOPERM",
         Fault::Present | Fault::Missing | Fault::Differs => "CONDITION",

@@ -98,6 +98,8 @@ pub const LARGE_BYTES: usize = 64 << 10;
 /// Further room for one node's replies, shared among its requests. While those are few, a reply of a size that
 /// nobody foresaw needs no second attempt.
 pub const SPARE_REPLY_BYTES: usize = 4 << 20;
+/// A piece of a backup ends with the row that takes it past 512 KiB.
+pub const PIECE_ROOM_BYTES: usize = 576 << 10;
 
 /// Silence is counted in ticks rather than by the clock, so that a paused router blames no one.
 pub const PING_TICKS: u32 = ticks(60);

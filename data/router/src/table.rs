@@ -14,8 +14,8 @@ use countersign_types::{Millis, ProcessId, RangeId, prefetch};
 use smallvec::SmallVec;
 
 use crate::limits::{
-    HEAVY_WRITE_BYTES, KEPT_CHALLENGES, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, SEALED_CHECK_MS,
-    STRAGGLE_MS,
+    HEAVY_WRITE_BYTES, KEPT_CHALLENGES, OVERLOAD_WAIT_MS, PIECE_ROOM_BYTES, REQUEST_OVERHEAD_BYTES,
+    SEALED_CHECK_MS, STRAGGLE_MS,
 };
 use crate::paths::queue::Size;
 use crate::reads::tally::Tally;
@@ -140,6 +140,8 @@ impl Pending {
         patience_ms: Millis,
     ) -> Self {
         let (bytes, deadline_ms) = (charge(&command), now_ms.saturating_add(patience_ms));
+        // Copies that found too little room for a piece would have read it in vain.
+        let expected_reply_bytes = if command.form == Form::Export { PIECE_ROOM_BYTES } else { 0 };
         Self {
             tag,
             sharers: SmallVec::new(),
@@ -154,7 +156,7 @@ impl Pending {
             range,
             stage: Stage::Parked,
             bytes,
-            size: Size::of(bytes),
+            size: Size::of(bytes + expected_reply_bytes),
             room: Room::default(),
             submitted_ms: now_ms,
             deadline_ms,
@@ -167,7 +169,8 @@ impl Pending {
             hops: 0,
             frees_locks: false,
             watch: Stopwatch::start(Phase::Queue, now_ms),
-            trouble: None,
+            trouble: (expected_reply_bytes > 0)
+                .then(|| Box::new(Trouble { expected_reply_bytes, ..Trouble::default() })),
             command,
         }
     }

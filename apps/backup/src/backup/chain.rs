@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use countersign_types::command::Item;
+use countersign_types::items::{ItemView, Items};
 use countersign_types::{Span, codec};
 
 use super::cipher::Identities;
@@ -90,7 +90,7 @@ impl Chain {
         &self,
         part: &Part,
         progress: &Progress,
-        mut take: impl AsyncFnMut(Vec<Item>) -> Result<()>,
+        mut take: impl AsyncFnMut(Items) -> Result<()>,
     ) -> Result<()> {
         let (key, mut wanted) = self.wanted(part, progress).await?;
         for (vault, manifest, parts) in self.ancestry(&part.span) {
@@ -99,7 +99,9 @@ impl Chain {
                 while let Some(mut items) =
                     reader.next(|frame| self.items(manifest, stored, frame, progress)).await?
                 {
-                    items.retain(|item| part.span.contains(&item.key) && wanted.remove(&key.of(item)));
+                    items.retain(|item, encoded| {
+                        part.span.contains(item.key) && wanted.remove(&key.of(encoded))
+                    });
                     take(items).await?;
                 }
             }
@@ -157,9 +159,9 @@ impl Chain {
                 while let Some(items) =
                     reader.next(|frame| self.items(manifest, part, frame, progress)).await?
                 {
-                    for item in items {
-                        let fingerprint = item.value.is_some().then(|| key.of(&item));
-                        last.insert(key.of(&Item { value: None, ..item }), fingerprint);
+                    for (item, encoded) in ItemView::each(items.bytes()) {
+                        let name = codec::encode(&ItemView { value: None, ..item });
+                        last.insert(key.of(&name), item.value.map(|_| key.of(encoded)));
                     }
                 }
                 Ok((key, last.into_values().flatten().collect()))
@@ -167,18 +169,12 @@ impl Chain {
         }
     }
 
-    fn items(
-        &self,
-        manifest: &Manifest,
-        part: &Part,
-        frame: Vec<u8>,
-        progress: &Progress,
-    ) -> Result<Vec<Item>> {
+    fn items(&self, manifest: &Manifest, part: &Part, frame: Vec<u8>, progress: &Progress) -> Result<Items> {
         progress.add_bytes(frame.len() as u64);
-        let items: Vec<Item> = codec::decode(&self.identities.decrypt(manifest.recipients(), frame)?)?;
-        for item in &items {
-            countersign_kv::check_item(item).map_err(|reason| anyhow!(reason))?;
-            ensure!(part.span.contains(&item.key), "it holds a key of another range");
+        let items = part.packing().unpack(&self.identities.decrypt(manifest.recipients(), frame)?)?;
+        for item in items.iter() {
+            countersign_kv::check_view(item).map_err(|reason| anyhow!(reason))?;
+            ensure!(part.span.contains(item.key), "it holds a key of another range");
         }
         Ok(items)
     }

@@ -12,9 +12,12 @@ use anyhow::{Context, Result};
 use countersign_credentials::{check_private, read_text};
 
 /// Each key under its own text. With none, nothing is encrypted.
-pub struct Recipients(BTreeMap<String, Box<dyn Recipient>>);
+pub struct Recipients(BTreeMap<String, Box<dyn Recipient + Send + Sync>>);
 
-fn recipient<R: Recipient + FromStr + Display + 'static>(text: &str) -> Option<(String, Box<dyn Recipient>)> {
+fn recipient<R>(text: &str) -> Option<(String, Box<dyn Recipient + Send + Sync>)>
+where
+    R: Recipient + FromStr + Display + Send + Sync + 'static,
+{
     text.parse().ok().map(|key: R| (key.to_string(), Box::new(key) as _))
 }
 
@@ -52,7 +55,7 @@ impl Recipients {
         if self.0.is_empty() {
             return Ok(plain);
         }
-        let encryptor = age::Encryptor::with_recipients(self.0.values().map(Box::as_ref))?;
+        let encryptor = age::Encryptor::with_recipients(self.0.values().map(|key| &**key as &dyn Recipient))?;
         let mut writer = encryptor.wrap_output(Vec::with_capacity(plain.len() + plain.len() / 64))?;
         writer.write_all(&plain)?;
         Ok(writer.finish()?)

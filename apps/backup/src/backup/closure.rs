@@ -297,7 +297,7 @@ impl<'a> Closure<'a> {
         let erase = async |(span, _): Staged| {
             let (mut pieces, mut count) = (std::pin::pin!(self.cluster.export(span, None)), 0);
             while let Some(piece) = pieces.try_next().await? {
-                let own = piece.items.into_iter().filter(is_own);
+                let own = piece.items.iter().map(Item::from).filter(is_own);
                 let names: Vec<_> = own.map(|item| Item { value: None, ..item }).collect();
                 count += names.len();
                 self.delete(&names).await?;

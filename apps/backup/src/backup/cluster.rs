@@ -11,12 +11,12 @@ use countersign_tools::inspect::{Access, Overview, Panel, tearing};
 use countersign_tools::output::{SpanText, note, plain};
 use countersign_tools::slips::Slip;
 use countersign_types::command::{Command, Export, Fault, Piece, Reply, Value};
-use countersign_types::restore::{Replay, RestoreStep};
+use countersign_types::restore::RestoreStep;
 use countersign_types::snapshot::{
     LEASE_MS, MAX_OPEN, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
 };
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{ClusterId, Failure, Role, SecretKey, Span};
+use countersign_types::{ClusterId, Failure, Role, RulesVersion, SecretKey, Span};
 use futures_util::{Stream, stream};
 use tempfile::TempDir;
 
@@ -47,6 +47,8 @@ pub struct Cluster {
     pub id: ClusterId,
     /// The key that opens the data.
     pub key: SecretKey,
+    /// Those that were in force when the command began.
+    pub rules: RulesVersion,
     client: Client,
     turns: Turns,
     /// Their bounds when the command began, in order.
@@ -73,7 +75,15 @@ impl DataAccess {
         let (id, key) = (panel.charters().lineage.cluster(), load_key(&key)?);
         let mut ranges = client.ranges().await;
         ranges.sort_unstable_by(|one, other| one.start.cmp(&other.start));
-        Ok(Cluster { id, key, client, turns: Turns::default(), ranges, _state: state })
+        Ok(Cluster {
+            id,
+            key,
+            rules: panel.charter().rules,
+            client,
+            turns: Turns::default(),
+            ranges,
+            _state: state,
+        })
     }
 
     pub fn charter_path(&self) -> Result<PathBuf> {
@@ -108,8 +118,8 @@ impl DataAccess {
 }
 
 impl Ranges for Cluster {
-    async fn replay(&self, step: Replay) -> Result<Reply> {
-        self.insist(Command::Restore(Box::new(RestoreStep::Replay(step)))).await
+    async fn send(&self, step: RestoreStep) -> Result<Reply> {
+        self.insist(Command::Restore(Box::new(step))).await
     }
 }
 

@@ -1,6 +1,5 @@
 //! `countersign backup create`.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Instant;
@@ -8,9 +7,10 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use countersign_tools::output::note;
 use countersign_types::snapshot::Phase;
-use countersign_types::{Role, Span, codec};
+use countersign_types::{Feature, Role, Span, codec};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::ObjectStoreExt;
+use tokio::sync::watch;
 
 use super::chain::Chain;
 use super::cipher::{Identities, Recipients};
@@ -19,13 +19,14 @@ use super::cluster::{Cluster, DataAccess, SnapshotGone};
 use super::fingerprints::{Change, Fingerprint, FingerprintKey, Fingerprints};
 use super::frames::Writer;
 use super::limits::*;
-use super::manifest::{Loaded, Manifest, Object, Part, TRANSACTED, Terms, UNTIED};
+use super::manifest::{Loaded, Manifest, Object, Part, Terms};
+use super::packing::Packing;
 use super::plan::{Deleted, Plan};
 use super::progress::Progress;
 use super::secrecy::Secrecy;
 use super::share::Sharing;
 use super::vault::{Vault, persist};
-use super::{Common, agreement, origin};
+use super::{Common, agreement, origin, threads};
 
 const PARTS: &str = "parts";
 const FINGERPRINTS: &str = "fingerprints";
@@ -269,24 +270,33 @@ impl Job {
         let mut own = plan.unfinished(vault).await?;
         own.retain(|number| share.binary_search(number).is_ok());
         let progress = Progress::new("backing up", own.len() as u64);
-        let unread = RefCell::new(BTreeSet::from_iter(own.iter().copied()));
+        let unread = watch::Sender::new(BTreeSet::from_iter(own.iter().copied()));
         let copy = async |number: usize| {
             match persist(|| self.copy(number, &progress)).await {
                 // Another run has copied the span, and released it.
                 Err(error) if error.is::<SnapshotGone>() && plan.is_complete(vault, number).await? => {}
                 part => plan.add_completion(vault, number, part?, cluster).await?,
             }
-            unread.borrow_mut().remove(&number);
+            unread.send_modify(|unread| _ = unread.remove(&number));
             cluster.tend(plan.terms.snapshot, Phase::Release, plan.spans[number].clone()).await;
             progress.add_range();
             anyhow::Ok(())
         };
-        let copying = stream::iter(own).map(Ok).try_for_each_concurrent(usize::from(common.parallel), copy);
-        future::select(pin!(copying), pin!(self.keep_lease(&unread))).await.factor_first().0
+        let keep_lease = async || {
+            let mut news = unread.subscribe();
+            future::select(pin!(news.wait_for(BTreeSet::is_empty)), pin!(self.keep_lease(&unread))).await;
+            Ok(())
+        };
+        // The first job keeps the lease, in a thread of its own.
+        let jobs = Vec::from_iter([None].into_iter().chain(own.into_iter().map(Some)));
+        threads::for_each(&jobs, 1 + usize::from(common.parallel), async |job| match *job {
+            Some(number) => copy(number).await,
+            None => keep_lease().await,
+        })
     }
 
     /// Renews the snapshot in the spans that are still to be read. It never ends.
-    async fn keep_lease(&self, unread: &RefCell<BTreeSet<usize>>) -> Result<()> {
+    async fn keep_lease(&self, unread: &watch::Sender<BTreeSet<usize>>) {
         let Self { plan, cluster, .. } = self;
         loop {
             let (started, numbers) = (Instant::now(), unread.borrow().clone());
@@ -332,22 +342,22 @@ impl Job {
         };
         // Two attempts to copy one span must not mix their objects.
         let attempt = hex::encode(countersign_credentials::random::<8>());
-        let ending = if self.has_transacted { TRANSACTED } else { UNTIED };
+        // UNTIL-SIGNED: the release before could not read a compressed part.
+        let packing = if self.cluster.rules.has(Feature::CompressedBackups) {
+            Packing::Compressed
+        } else {
+            Packing::Plain
+        };
+        let ending = Part::ending(packing, self.has_transacted);
         let writer =
             |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{attempt}{ending}"));
         let (mut items, mut fingerprints) = (writer(PARTS), writer(FINGERPRINTS));
         let mut pieces = pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
         while let Some(mut piece) = pieces.try_next().await? {
-            progress.add_bytes(codec::size(&piece.items) as u64);
-            let mut added = Vec::new();
-            piece.items.retain(|item| {
-                let fingerprint = self.key.of(item);
-                let is_new = !unseen.remove(&fingerprint);
-                added.extend(is_new.then_some(fingerprint));
-                is_new
-            });
+            progress.add_bytes(piece.items.bytes().len() as u64);
+            let added = self.key.keep_new(&mut piece.items, &mut unseen);
             if !added.is_empty() {
-                items.push(self.recipients.encrypt(codec::encode(&piece.items))?).await?;
+                items.push(self.recipients.encrypt(packing.pack(&piece.items))?).await?;
                 fingerprints.push(codec::encode(&Change::Added(added))).await?;
             }
         }

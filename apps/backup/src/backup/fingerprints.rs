@@ -10,7 +10,7 @@
 use std::collections::{HashSet, VecDeque};
 
 use anyhow::Result;
-use countersign_types::command::Item;
+use countersign_types::items::Items;
 use countersign_types::{Bytes, Hash, SecretKey, Span, codec};
 use serde::{Deserialize, Serialize};
 
@@ -88,9 +88,21 @@ impl FingerprintKey {
         Hash::of("backup fingerprint key", &self.0)
     }
 
-    pub fn of(self, item: &Item) -> Fingerprint {
-        let hash = blake3::keyed_hash(&self.0.0, &codec::encode(item));
+    pub fn of(self, encoded_item: &[u8]) -> Fingerprint {
+        let hash = blake3::keyed_hash(&self.0.0, encoded_item);
         std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    /// Leaves only the items that the base lacks, and returns their fingerprints. It takes the others' out of `unseen`.
+    pub fn keep_new(self, items: &mut Items, unseen: &mut Fingerprints) -> Vec<Fingerprint> {
+        let mut added = Vec::with_capacity(items.len());
+        items.retain(|_, encoded| {
+            let fingerprint = self.of(encoded);
+            let is_new = !unseen.remove(&fingerprint);
+            added.extend(is_new.then_some(fingerprint));
+            is_new
+        });
+        added
     }
 }
 

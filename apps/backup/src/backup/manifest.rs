@@ -12,15 +12,18 @@ use serde::{Deserialize, Serialize};
 use super::first_format;
 use super::limits::*;
 use super::origin;
+use super::packing::Packing;
 use super::spare::Spare;
 use super::vault::Vault;
 
 const NAME: &str = "manifest";
-/// The number is the format of the manifest and of the parts.
-const HEADING: &[u8] = b"countersign backup 2\n";
+/// The number is the format. The third has compressed parts, and is otherwise the second.
+const HEADINGS: [&[u8]; 2] = [b"countersign backup 2\n", b"countersign backup 3\n"];
 /// One of these ends the name of a part, to say whether its cluster had run transactions across tags. The digest covers it.
-pub const TRANSACTED: &str = "-transacted";
-pub const UNTIED: &str = "-untied";
+const TRANSACTED: &str = "-transacted";
+const UNTIED: &str = "-untied";
+/// It comes before those.
+const COMPRESSED: &str = "-lz4";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -79,6 +82,16 @@ pub fn text(digest: Hash) -> String {
 }
 
 impl Part {
+    /// What the names of its objects end with.
+    pub fn ending(packing: Packing, has_transacted: bool) -> String {
+        let packing = if packing == Packing::Compressed { COMPRESSED } else { "" };
+        [packing, if has_transacted { TRANSACTED } else { UNTIED }].concat()
+    }
+
+    pub fn packing(&self) -> Packing {
+        if self.items.name.contains(COMPRESSED) { Packing::Compressed } else { Packing::Plain }
+    }
+
     /// Or may have, since the backups of earlier releases do not deny it.
     pub fn has_transacted(&self) -> bool {
         !self.items.name.ends_with(UNTIED)
@@ -92,6 +105,10 @@ impl Part {
 impl Manifest {
     fn digest(&self) -> Hash {
         Hash::of("backup 2", self)
+    }
+
+    fn heading(&self) -> &'static [u8] {
+        HEADINGS[usize::from(self.parts.iter().any(|part| part.packing() == Packing::Compressed))]
     }
 
     pub fn digest_text(&self) -> String {
@@ -123,7 +140,7 @@ impl Manifest {
 
     pub async fn save(&self, vault: &Vault, key: &SecretKey) -> Result<()> {
         self.check_coverage()?;
-        let mut bytes = HEADING.to_vec();
+        let mut bytes = self.heading().to_vec();
         codec::encode_into(&(self, self.digest_text()), &mut bytes);
         let signature = origin::signature(self, key);
         let spare = Spare { manifest: bytes.clone().into(), signature: signature.clone().into() };
@@ -165,8 +182,9 @@ impl Loaded {
             )
         } else {
             let unknown = || format!("the manifest of {vault} is damaged, or from a newer version");
-            let body = bytes.strip_prefix(HEADING).with_context(unknown)?;
+            let body = HEADINGS.iter().find_map(|it| bytes.strip_prefix(*it)).with_context(unknown)?;
             let (manifest, digest): (Manifest, String) = codec::decode(body).with_context(damaged)?;
+            ensure!(bytes.starts_with(manifest.heading()), damaged());
             (Self { digest: manifest.digest(), manifest, first_format: None, spare_signature }, digest)
         };
         ensure!(loaded.digest_text() == digest, damaged());

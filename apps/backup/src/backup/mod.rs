@@ -6,14 +6,14 @@
 //! |---|---|
 //! | The commands | `create`, `verify`, `restore`, `give_up`, `standby` |
 //! | Work that is under way | `claim`, `plan`, `agreement`, `closure`, `trail`, `share`, `threads`, `selection`, `progress` |
-//! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher`, `secrecy` |
+//! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `packing`, `cipher`, `secrecy` |
 //! | From a backup to a later moment | `sequel`, `fold`, `replay` |
 //! | The two ends | `cluster`, `turns`, `vault` |
 //!
 //! | Object in a backup's place | Holds |
 //! |---|---|
 //! | `manifest`, `signature` | The format's version, the base, the recipients, and each part's span, size and BLAKE3 hash |
-//! | `parts/NUMBER-RUN` | One range's keys and ids, or those that the base lacks. If encrypted, each piece of about 512 KiB is an age file |
+//! | `parts/NUMBER-RUN` | One range's keys and ids, or those that the base lacks. Each piece of up to 512 KiB is compressed, and then encrypted as an age file |
 //! | `fingerprints/NUMBER-RUN` | 16 bytes for each item, by which the next backup finds what changed, and a restore checks the item |
 //! | `spares/DIGEST` | A copy of the manifest and its signature, which a restore reads if the manifest is another backup's |
 //! | `claim-RANDOM`, `plan`, `receipts/NUMBER`, `drafts/` | The progress of an unfinished backup, and how its runs agree on one manifest |
@@ -33,6 +33,7 @@ mod give_up;
 mod limits;
 mod manifest;
 mod origin;
+mod packing;
 mod plan;
 mod progress;
 mod replay;
@@ -62,7 +63,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Command::Create(args) => countersign_tools::http::run(create::run(args)),
+            Command::Create(args) => countersign_tools::http::run_with_threads(create::run(args)),
             Command::Verify(args) => countersign_tools::http::run_with_threads(verify::run(args)),
         }
     }

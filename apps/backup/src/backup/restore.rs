@@ -4,13 +4,13 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use countersign_kv::backup::undated;
+use countersign_kv::backup::undated_value;
 use countersign_tools::inspect::tearing;
 use countersign_tools::output::{SpanText, note};
 use countersign_tools::slips::Allowed;
-use countersign_types::command::Item;
+use countersign_types::items::{ItemView, Items};
 use countersign_types::restore::{Restore, RestoreId, Stage};
-use countersign_types::{Hash, Role, Span, keys};
+use countersign_types::{Feature, Hash, Role, Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::chain::Chain;
@@ -20,10 +20,12 @@ use super::cluster::{Cluster, DataAccess};
 use super::fold::Fold;
 use super::limits::*;
 use super::origin::Origin;
+use super::packing::Batches;
 use super::progress::Progress;
 use super::selection::{Selection, SelectionArgs};
 use super::sequel::{LOADED, Sequel, SequelArgs};
 use super::share::Sharing;
+use super::trail::Trail;
 use super::vault::Vault;
 use super::{Common, give_up, replay, threads};
 use crate::feed::moment;
@@ -33,8 +35,8 @@ const MAY_TEAR: &str = "restoring only some keys may tear transactions across ta
                         again under its ONCE id does not mend that";
 
 /// Up to 0.3.0, a restore kept this key while it wrote. Any client may write it too, so it is restored like any other.
-fn is_old_claim(Item { key, value, .. }: &Item) -> bool {
-    key == "countersign:unfinished-restore" && value.as_ref().is_some_and(|value| value.ends_with(b" ready"))
+fn is_old_claim(ItemView { key, value, .. }: ItemView) -> bool {
+    key == b"countersign:unfinished-restore" && value.is_some_and(|value| value.ends_with(b" ready"))
 }
 
 #[derive(Debug, clap::Args)]
@@ -149,10 +151,13 @@ struct Count {
 }
 
 impl Count {
-    fn with(self, Item { key, id, value }: &Item) -> Self {
-        let bytes: usize = [key].into_iter().chain(id).chain(value).map(|part| part.len()).sum();
-        let is_id = u64::from(id.is_some());
-        Self { keys: self.keys + 1 - is_id, ids: self.ids + is_id, bytes: self.bytes + bytes as u64 }
+    fn add(&mut self, ItemView { key, id, value }: ItemView) {
+        *if id.is_some() { &mut self.ids } else { &mut self.keys } += 1;
+        self.bytes += (key.len() + id.map_or(0, <[u8]>::len) + value.map_or(0, <[u8]>::len)) as u64;
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self { keys: self.keys + other.keys, ids: self.ids + other.ids, bytes: self.bytes + other.bytes }
     }
 }
 
@@ -376,35 +381,56 @@ impl Job {
         into: Option<(&Closure<'_>, &[Span])>,
     ) -> Result<Count> {
         let (progress, count) = (Progress::new(doing, parts.len() as u64), Mutex::new(Count::default()));
-        let select = |items: Vec<Item>| {
-            if into.is_none() && items.iter().any(is_old_claim) {
-                note("this backup was taken during a restore that had not finished, so it may lack keys");
-            }
-            let items = items.into_iter().filter_map(|item| self.selection.apply(item).transpose());
-            let items = items.collect::<Result<Vec<_>>>()?;
-            _ = count.lock().map(|mut count| *count = items.iter().fold(*count, Count::with));
-            anyhow::Ok(items)
-        };
         let read = async |&number: &usize| {
             let (part, span) = (&self.chain.newest().manifest.parts[number], self.span_of(number));
+            let mut own = Count::default();
             if let Some((closure, spans)) = into {
                 let closed =
                     closure.begin_writing(&span, async |span| self.check_span_empty(span).await).await?;
                 let is_closed = !closure.joined(&closed, &closure::CHANGED).is_empty();
                 ensure!(is_closed || !spans.iter().any(|it| it.overlaps(&span)), Overtaken);
                 let mut trail = closure.trail(closure.own(&closed, Stage::Writing), part.has_transacted());
-                let load = async |items| trail.write(select(items)?.into_iter().map(undated)).await;
+                let mut batches = Batches::default();
+                let load = async |items: Items| {
+                    self.selection.pick(items.iter(), |item| {
+                        own.add(item);
+                        batches
+                            .push(ItemView { value: undated_value(item).as_deref().or(item.value), ..item });
+                    })?;
+                    for batch in std::mem::take(&mut batches.full) {
+                        self.load(&mut trail, &batch).await?;
+                    }
+                    Ok(())
+                };
                 self.chain.read(part, &progress, load).await?;
+                self.load(&mut trail, &batches.open).await?;
                 let loaded = if self.sequel.is_some() { LOADED } else { Stage::Written };
                 trail.end(loaded, &Fold::default()).await?;
             } else {
-                self.chain.read(part, &progress, async |items| select(items).map(drop)).await?;
+                let check = async |items: Items| {
+                    if items.iter().any(is_old_claim) {
+                        note(
+                            "this backup was taken during a restore that had not finished, so it may lack keys",
+                        );
+                    }
+                    self.selection.pick(items.iter(), |item| own.add(item))
+                };
+                self.chain.read(part, &progress, check).await?;
             }
+            _ = count.lock().map(|mut count| *count = count.and(own));
             progress.add_range();
             Ok(())
         };
         threads::for_each(parts, self.parallel, read)?;
         Ok(count.into_inner()?)
+    }
+
+    async fn load(&self, trail: &mut Trail<'_>, batch: &Items) -> Result<()> {
+        match self.cluster.rules.has(Feature::PackedRestores) {
+            true => trail.fill(batch).await,
+            // UNTIL-SIGNED: the release before knows only a replay's steps.
+            false => trail.write(batch.to_vec()).await,
+        }
     }
 
     /// Asking a large cluster's ranges one after another would take minutes.
@@ -419,15 +445,15 @@ impl Job {
         let (target, mut live_tags) = (self.selection.target(), Vec::new());
         let mut pieces = std::pin::pin!(self.cluster.export(span, None));
         while let Some(piece) = pieces.try_next().await? {
-            for Item { key, id, .. } in piece.items {
-                let (tag, name) = (keys::group(&key), key.escape_ascii());
+            for ItemView { key, id, .. } in piece.items.iter() {
+                let (tag, name) = (keys::group(key), key.escape_ascii());
                 match id {
                     _ if self.selection.is_everything() => bail!(
                         "the cluster is not empty: it holds {} \"{name}\"; restore into a new cluster, or only a \
                          --prefix that is empty, or --under one",
                         if id.is_some() { "a ONCE id for" } else { "the key" }
                     ),
-                    None if target.contains(&key) => bail!(
+                    None if target.contains(key) => bail!(
                         "the keys to be restored are not empty: the cluster holds \"{name}\"; restore --under another prefix"
                     ),
                     None if live_tags.last().is_none_or(|last: &Vec<u8>| last != tag) => {

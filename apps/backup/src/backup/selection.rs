@@ -1,13 +1,14 @@
 //! Which of a backup's keys are restored, and where to.
 
+use std::cell::LazyCell;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use countersign_gateway::ANY_TAG;
 use countersign_tools::escapes::unescape;
-use countersign_types::command::Item;
 use countersign_types::feed::Change;
+use countersign_types::items::ItemView;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::restore::Restore;
 use countersign_types::{Bytes, Span, keys};
@@ -101,25 +102,37 @@ impl Selection {
         }
     }
 
-    /// The item as it is restored, if it is.
-    pub fn apply(&self, item: Item) -> Result<Option<Item>> {
-        if item.id.is_some() {
-            return Ok((self.under.is_empty() && self.closed().contains(&item.key)).then_some(item));
+    /// Lends `take` each item that is restored, as it is restored.
+    pub fn pick<'a>(
+        &self,
+        items: impl Iterator<Item = ItemView<'a>>,
+        mut take: impl FnMut(ItemView),
+    ) -> Result<()> {
+        let closed = LazyCell::new(|| self.closed());
+        let is_picked = |item: &ItemView| match item.id {
+            Some(_) => self.under.is_empty() && closed.contains(item.key),
+            None => self.span.contains(item.key),
+        };
+        for item in items.filter(is_picked) {
+            if self.under.is_empty() {
+                take(item);
+            } else {
+                let item = ItemView { key: &self.moved(item.key), ..item };
+                countersign_kv::check_view(item)
+                    .map_err(|reason| anyhow!("with --under in front, a {reason}"))?;
+                take(item);
+            }
         }
-        if !self.span.contains(&item.key) || self.under.is_empty() {
-            return Ok(self.span.contains(&item.key).then_some(item));
-        }
-        let item = Item { key: self.moved(&item.key), ..item };
-        countersign_kv::check_item(&item).map_err(|reason| anyhow!("with --under in front, a {reason}"))?;
-        Ok(Some(item))
+        Ok(())
     }
 
     /// The same for one of the feed's changes.
     pub fn change(&self, change: &Change) -> Result<Option<Change>> {
         let moved = |key: &Bytes, id: Option<&Bytes>, value: Option<&Bytes>| {
-            let item = Item { key: key.clone(), id: id.cloned(), value: value.cloned() };
-            countersign_kv::check_item(&item).map_err(|reason| anyhow!(reason))?;
-            anyhow::Ok(self.apply(item)?.map(|item| item.key))
+            let (item, mut moved) =
+                (ItemView { key, id: id.map(|it| &it[..]), value: value.map(|it| &it[..]) }, None);
+            countersign_kv::check_view(item).map_err(|reason| anyhow!(reason))?;
+            self.pick(std::iter::once(item), |item| moved = Some(Bytes::from(item.key))).map(|()| moved)
         };
         Ok(match change {
             Change::Set { key, value } => {

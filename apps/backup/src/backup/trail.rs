@@ -14,7 +14,8 @@ use countersign_kv::restore::within;
 use countersign_kv::{MAX_COMMAND_KEYS, item_bytes};
 use countersign_tools::output::SpanText;
 use countersign_types::command::{Item, Reply, Value};
-use countersign_types::restore::{Replay, RestoreId, Stage};
+use countersign_types::items::Items;
+use countersign_types::restore::{Fill, Replay, RestoreId, RestoreStep, Stage};
 use countersign_types::{Bytes, Span};
 use futures_util::TryStreamExt;
 
@@ -28,7 +29,39 @@ pub type Staged = (Span, Stage);
 
 /// Where a trail's steps go.
 pub trait Ranges {
-    async fn replay(&self, step: Replay) -> Result<Reply>;
+    async fn send(&self, step: RestoreStep) -> Result<Reply>;
+}
+
+/// What a step changes.
+#[derive(Clone, Copy)]
+enum Batch<'a> {
+    Changes(&'a [Item], &'a [(Bytes, i64)]),
+    Backup(&'a Items),
+}
+
+impl Batch<'_> {
+    /// An empty batch concerns all keys.
+    fn concerns(self, span: &Span) -> bool {
+        match self {
+            Self::Changes(items, _) => items.is_empty() || items.iter().any(|item| span.contains(&item.key)),
+            Self::Backup(items) => items.iter().any(|item| span.contains(item.key)),
+        }
+    }
+
+    fn step(self, restore: RestoreId, (span, from): Staged, to: Stage) -> RestoreStep {
+        match self {
+            Self::Changes(items, deltas) => {
+                let items = items.iter().filter(|item| span.contains(&item.key)).cloned().collect();
+                let deltas = deltas.iter().filter(|(key, _)| span.contains(key)).cloned().collect();
+                RestoreStep::Replay(Replay { restore, span, from, to, items, deltas })
+            }
+            Self::Backup(items) => {
+                let mut items = items.clone();
+                items.retain(|item, _| span.contains(item.key));
+                RestoreStep::Fill(Fill { restore, span, from, to, items: items.compress() })
+            }
+        }
+    }
 }
 
 pub struct Trail<'a, R = Cluster> {
@@ -60,18 +93,22 @@ impl<'a, R: Ranges> Trail<'a, R> {
     pub async fn write(&mut self, items: impl IntoIterator<Item = Item>) -> Result<()> {
         let mut items = items.into_iter().peekable();
         while items.peek().is_some() {
-            self.count(&batch(&mut items, weight)).await?;
+            self.count(Batch::Changes(&batch(&mut items, weight), &[])).await?;
         }
         Ok(())
     }
 
-    /// An empty batch goes to all its keys.
-    async fn count(&mut self, items: &[Item]) -> Result<()> {
+    /// The same for one batch of a backup, in a cluster that has [packed restores](countersign_types::Feature::PackedRestores).
+    pub async fn fill(&mut self, items: &Items) -> Result<()> {
+        self.count(Batch::Backup(items)).await
+    }
+
+    async fn count(&mut self, batch: Batch<'_>) -> Result<()> {
         self.steps += 1;
         for (span, from) in std::mem::take(&mut self.spans) {
-            if items.is_empty() || items.iter().any(|item| span.contains(&item.key)) {
+            if batch.concerns(&span) {
                 let to = from.underway(self.token, self.steps, self.has_transacted);
-                self.step((span, from), to, items, &[]).await?;
+                self.step((span, from), to, batch).await?;
             } else {
                 self.spans.push((span, from));
             }
@@ -88,26 +125,18 @@ impl<'a, R: Ranges> Trail<'a, R> {
                 let batch = batch(&mut deltas, |(key, _)| item_bytes(key));
                 next = deltas.peek().map(|(key, _)| key.clone());
                 let end = next.clone().or(span.end.clone());
-                self.step((Span { start, end }, from), to, &[], &batch).await?;
+                self.step((Span { start, end }, from), to, Batch::Changes(&[], &batch)).await?;
             }
         }
         Ok(self.is_whole.then_some(self.spans))
     }
 
     /// Takes one step in each range into which the span has split, and keeps the keys that are then at the stage `to`.
-    async fn step(
-        &mut self,
-        (mut span, from): Staged,
-        to: Stage,
-        items: &[Item],
-        deltas: &[(Bytes, i64)],
-    ) -> Result<()> {
+    async fn step(&mut self, (mut span, from): Staged, to: Stage, batch: Batch<'_>) -> Result<()> {
         loop {
-            let items = items.iter().filter(|item| span.contains(&item.key)).cloned().collect();
-            let deltas = deltas.iter().filter(|(key, _)| span.contains(key)).cloned().collect();
-            let step = Replay { restore: self.restore, span: span.clone(), from, to, items, deltas };
+            let step = batch.step(self.restore, (span.clone(), from), to);
             let failed = || format!("cannot write the keys {}", SpanText::from(&span));
-            let standing = match self.ranges.replay(step).await.with_context(failed)? {
+            let standing = match self.ranges.send(step).await.with_context(failed)? {
                 Reply::Restore(standing) => standing,
                 Reply::One(Value::Fault(fault)) => return Err(fault).with_context(failed),
                 _ => bail!(Error::Unintelligible),
@@ -140,12 +169,16 @@ impl Trail<'_> {
         let purged = Vec::from_iter(self.spans.iter().flat_map(|(span, _)| fold.purged(span)));
         // A listing holds only for the history that has this count.
         if !purged.is_empty() {
-            self.count(&[]).await?;
+            self.count(Batch::Changes(&[], &[])).await?;
         }
         for purged in purged {
             let mut pieces = pin!(self.ranges.export(purged, None));
             while let Some(piece) = pieces.try_next().await? {
-                let gone = piece.items.into_iter().filter(|item| item.id.is_none() && !fold.has(&item.key));
+                let gone = piece
+                    .items
+                    .iter()
+                    .map(Item::from)
+                    .filter(|item| item.id.is_none() && !fold.has(&item.key));
                 self.write(gone.map(|item| Item { value: None, ..item })).await?;
             }
         }
@@ -153,7 +186,7 @@ impl Trail<'_> {
             self.write(fold.items(&span)).await?;
         }
         if self.has_transacted && self.steps == 0 {
-            self.count(&[]).await?;
+            self.count(Batch::Changes(&[], &[])).await?;
         }
         self.end(to, fold).await
     }
@@ -164,6 +197,8 @@ mod tests {
     use std::cell::RefCell;
     use std::collections::BTreeSet;
 
+    use countersign_kv::bulk::spelled_out;
+    use countersign_kv::restore::{fill, replay};
     use countersign_memory::MemoryDisk;
     use countersign_types::Hash;
     use countersign_types::restore::{Closed, Restore};
@@ -180,7 +215,7 @@ mod tests {
     }
 
     impl Ranges for Unsteady {
-        async fn replay(&self, step: Replay) -> Result<Reply> {
+        async fn send(&self, step: RestoreStep) -> Result<Reply> {
             let (mut history, mut splits) = (self.history.borrow_mut(), self.splits.borrow_mut());
             loop {
                 let Hash([fault, place, repeat, ..]) = self.dice.replace_with(|it| Hash::of("test", it));
@@ -189,15 +224,18 @@ mod tests {
                     (1, _) => _ = splits.insert(vec![place % KEYS].into()),
                     _ => {}
                 }
-                let (start, all) = (step.span.start.clone(), Span::default());
+                let (start, all) = (Bytes::from(step.key()), Span::default());
                 let bounds = Span { end: splits.iter().find(|it| **it > start).cloned(), start };
                 let ((closed, mut keys), mut effects) = (history.last().unwrap().clone(), Vec::new());
                 let mut rows = MemoryDisk::new(usize::MAX).store();
-                let reply =
-                    countersign_kv::restore::replay(&step, &closed, &bounds, &mut rows, &mut effects)?;
+                let reply = match &step {
+                    RestoreStep::Replay(step) => replay(step, &closed, &bounds, &mut rows, &mut effects)?,
+                    RestoreStep::Fill(step) => fill(step, &closed, &bounds, &mut effects)?,
+                    other => panic!("{other:?}"),
+                };
                 let Reply::Restore(standing) = &reply else { panic!("{reply:?}") };
                 let others = Vec::from_iter(all.minus(&bounds).flat_map(|it| within(&it, &closed)));
-                keys.extend(effects.into_iter().map(|it| it.key));
+                keys.extend(spelled_out(&effects).iter().map(|it| it.key.clone()));
                 history.push((within(&all, others.iter().chain(&standing.closed)), keys));
                 if repeat % 4 > 0 {
                     return Ok(reply);
@@ -220,7 +258,11 @@ mod tests {
                     Trail::new(&ranges, RestoreId(0), due.map(|it| (it.span, it.stage)).collect(), false);
                 for first in 0..KEYS / 2 {
                     let item = |key| Item { key: vec![key].into(), id: None, value: Some("1".into()) };
-                    trail.write([first, first + KEYS / 2].map(item)).await?;
+                    let items = [first, first + KEYS / 2].map(item);
+                    match seed % 2 {
+                        0 => trail.write(items).await?,
+                        _ => trail.fill(&items.iter().map(Item::view).collect()).await?,
+                    }
                 }
                 trail.end(Stage::Written, &Fold::default()).await?;
                 let (closed, keys) = state();

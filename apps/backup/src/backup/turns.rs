@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use countersign_client::Error;
 use countersign_types::command::{Command, Reply};
+use countersign_types::restore::RestoreStep;
 use tokio::sync::Mutex;
 
 use super::limits::{PROMPT_BATCH, PROMPT_BATCHES_NEEDED};
@@ -26,6 +27,7 @@ impl Turns {
         F: IntoFuture<Output = Result<Reply, Error>>,
     {
         let is_batch = match &command {
+            Command::Restore(step) if matches!(**step, RestoreStep::Fill(_)) => true,
             Command::Restore(step) => !step.items().is_empty() || countersign_kv::command_keys(&command) > 1,
             other => matches!(other, Command::At(_) | Command::Export(_)),
         };

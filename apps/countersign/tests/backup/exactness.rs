@@ -59,7 +59,8 @@ fn stalled_at<T>(
 
 #[test]
 fn a_restore_loads_nothing_from_a_download_that_goes_wrong_after_its_check() {
-    for (sound, damaged) in [("{b}key", "{c}key"), ("second", "s3cond")] {
+    // Neither repeats earlier text, so compression leaves it as it is.
+    for (sound, damaged) in [("{b", "{c"), ("second", "s3cond")] {
         let (source, target, bucket) = (cluster(1, &[]), second_cluster(1), Bucket::default());
         for pair in ["{a}key first", "{b}key second", "{d}key third"] {
             assert_eq!(call(&mut source.client(), &format!("SET {pair}")), Reply::ok());
@@ -190,7 +191,7 @@ fn a_restore_leaves_the_dating_of_ids_to_their_range() {
     let read =
         eventually("it is read", || reader.execute(export.clone()).wait().map_err(|it| it.to_string()));
     let command::Reply::Piece(piece) = read else { panic!("{read:?}") };
-    let dates = piece.items.iter().filter(|it| it.id.is_some()).map(|it| Kept::decode(it.value.as_ref()?));
+    let dates = piece.items.iter().filter(|it| it.id.is_some()).map(|it| Kept::decode(it.value?));
     assert_eq!(dates.map(|kept| kept.unwrap().since_ms).collect::<Vec<_>>(), [UNDATED]);
 }
 

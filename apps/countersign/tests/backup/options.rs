@@ -62,7 +62,11 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     let post_quantum = age::pq::Identity::generate();
     write_private(&eve, post_quantum.to_string().expose_secret().as_bytes()).unwrap();
 
-    set_all(&source, 0..KEYS, &SECRET.repeat(8));
+    for number in 0..KEYS {
+        // Values that compress to nothing would leave an incremental backup nothing to save.
+        let noise = (0..4).map(|part| hex::encode(countersign_types::Hash::of("noise", &(number, part)).0));
+        set_all(&source, number..number + 1, &(SECRET.to_owned() + &String::from_iter(noise)));
+    }
     let first = create(&source, &full, &[&for_ann, &for_bob]).unwrap();
     set_all(&source, (0..KEYS).step_by(100), &SECRET.repeat(7));
     source.client().insist(&["DEL", &spread_key(1, KEYS, "kept")]);

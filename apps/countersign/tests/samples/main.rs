@@ -230,3 +230,31 @@ fn a_backup_of_one_moment_restores_whether_plain_or_an_encrypted_chain() {
         assert_holds_the_sample(&cluster);
     }
 }
+
+#[test]
+fn a_chain_is_compressed_only_from_the_signing_on_and_restores_under_either_rules() {
+    let cluster = Cluster::start_with(spec(), Reservation::for_sample, |to| unpack(SAMPLES[7], to));
+    let (scratch, long) = (cluster.scratch(), "7".repeat(100_000));
+    let back_up = |key: &str, options: &str| {
+        assert_eq!(cluster.client().insist(&["SET", key, &long]), Reply::ok());
+        let made = run(scratch, &format!("backup create --dir cluster --to {key} {options}"));
+        let from = format!("--from {key} --digest {}", made["digest"].as_str().unwrap());
+        run(scratch, &format!("restore --dir cluster {from} --prefix long --under after-{key}/"));
+        let heading = std::fs::read(scratch.join(key).join("manifest")).unwrap()[..20].to_vec();
+        (String::from_utf8(heading).unwrap(), made["bytes"].as_u64().unwrap() < 50_000)
+    };
+    assert_eq!(back_up("long1", "--plain"), ("countersign backup 2".into(), false));
+    eventually("the upgrade is signed", || cluster.try_enact("upgrade"));
+    assert_eq!(back_up("long2", "--base long1"), ("countersign backup 3".into(), true));
+    for key in ["after-long1/long1", "after-long2/long1", "after-long2/long2"] {
+        assert!(cluster.client().insist(&["GET", key]) == Reply::bulk(long.clone()), "{key}");
+    }
+
+    // The digest does not cover the heading.
+    let mut manifest = std::fs::read(scratch.join("long2/manifest")).unwrap();
+    manifest[19] = b'2';
+    std::fs::write(scratch.join("long2/manifest"), manifest).unwrap();
+    let verified =
+        Command::new(program("countersign")).args(["backup", "verify"]).arg(scratch.join("long2")).output();
+    assert!(String::from_utf8_lossy(&verified.unwrap().stderr).contains("is damaged"));
+}

@@ -49,6 +49,12 @@ pub enum Feature {
     /// their clients [wait](crate::wire::waits).
     Timing,
 
+    /// A restore sends its backup in [`Fill`](crate::restore::Fill)s.
+    PackedRestores,
+
+    /// A backup's parts are compressed.
+    CompressedBackups,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

@@ -42,12 +42,16 @@ impl<'a> View<'a> {
         Ok(list.epoch_of(id).map(|epoch| Self { present, epoch, is_newest: epoch == list.epoch() }))
     }
 
-    fn stretch(&mut self, space: Space, span: &Span, reverse: bool) -> Result<Stretch, DiskError> {
+    fn stretch(
+        &mut self,
+        (space, span, reverse): (Space, &Span, bool),
+        most_bytes: usize,
+    ) -> Result<Stretch, DiskError> {
         let (mut found, mut edge, mut bytes) = (VecDeque::<Version>::new(), None, 0);
         let mut last_row = None::<Vec<u8>>;
         self.present.scan(Space::Past, &versions::span(space, span), reverse, &mut |key, stored| {
             // What it passes over counts too, or a short listing would read all that older snapshots keep.
-            let was_full = bytes >= VERSIONS_AT_ONCE_BYTES;
+            let was_full = bytes >= most_bytes;
             bytes += item_bytes(key) + stored.map_or(0, item_bytes);
             let is_wanted =
                 |(its_space, row, _): &(Space, Vec<u8>, u64)| *its_space == space && span.contains(row);
@@ -101,7 +105,7 @@ impl Rows for View<'_> {
         }
         if !self.is_newest {
             let row = Span { start: Bytes::copy_from_slice(key), end: Some(keys::successor(key)) };
-            if let Some(old) = self.stretch(space, &row, false)?.versions.pop_front() {
+            if let Some(old) = self.stretch((space, &row, false), usize::MAX)?.versions.pop_front() {
                 return Ok(old.value);
             }
         }
@@ -115,9 +119,11 @@ impl Rows for View<'_> {
 
     /// A row that was made after the snapshot is visited as a tombstone.
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        let mut unread = span.clone();
+        // A scan that ends early has read its last stretch in vain, and an old value can cost a read of the disk.
+        let (mut unread, mut most_bytes) = (span.clone(), VERSIONS_AT_ONCE_BYTES / 32);
         loop {
-            let Stretch { versions, edge } = self.stretch(space, &unread, reverse)?;
+            let Stretch { versions, edge } = self.stretch((space, &unread, reverse), most_bytes)?;
+            most_bytes = VERSIONS_AT_ONCE_BYTES.min(2 * most_bytes);
             let Some(edge) = edge else {
                 return self.merge((space, &unread, reverse), versions, visit).map(drop);
             };

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use countersign_kv::bulk::Bulk;
 use countersign_kv::locks::rows::{lock_key, packed_key};
 use countersign_raft::{Index, Position, Term};
 use countersign_types::clock::Elapsed;
@@ -93,6 +94,9 @@ impl Outcome {
     #[inline]
     pub fn change_marks(&self, marks: &mut Marks) {
         match self {
+            Self::Write(written, _) if let Some(bulk) = Bulk::among(&written.effects) => {
+                marks.note_purge(&bulk.span)
+            }
             Self::Write(written, _) => marks.note_effects(&written.effects),
             Self::Watch(keys) => marks.watch(keys),
             // A ruling writes a row. And copies whose rows have differed may differ in their marks too.
@@ -388,7 +392,11 @@ impl Ahead {
             self.reply_bytes -= written.client.as_ref().map_or(0, |(_, reply)| sessions::cost(reply));
             self.stale_places += written.effects.len();
             for Effect { space, key, .. } in &written.effects {
-                self.recent.take_if(|it| *space == Space::Data && !it.note(index, self.hasher.hash_one(key)));
+                // Only an effect in bulk is of that space.
+                self.recent.take_if(|it| {
+                    *space == Space::Meta
+                        || (*space == Space::Data && !it.note(index, self.hasher.hash_one(key)))
+                });
             }
         } else if matches!(outcome, Outcome::Step | Outcome::Dispute(_)) {
             // A merge and a ruling change rows without effects, and so does a purge.

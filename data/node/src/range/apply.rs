@@ -23,7 +23,6 @@ use super::state::{State, Verified};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::storage::walk;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 
 /// An entry that has just been applied, and that concerns other jobs.
@@ -130,7 +129,7 @@ impl State {
             summary.changed = summary.chain;
         }
         let bytes = stored_bytes(&effects);
-        env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
+        env.budgets.charge(Class::Apply, kv::bulk::row_count(&effects) * WRITE_WORK + bytes_work(bytes));
         // A purge counts as one byte, which is all that tells a survey to look again at a tag that was full.
         summary.written_bytes =
             summary.written_bytes.saturating_add(bytes as u64 + u64::from(purged.is_some()));
@@ -191,5 +190,6 @@ fn remember(
 }
 
 fn stored_bytes(effects: &[Effect]) -> usize {
-    effects.iter().map(|it| walk::item_bytes(&it.key, it.value.as_deref().unwrap_or_default())).sum()
+    let bytes = effects.iter().map(|it| it.key.len() + it.value.as_deref().map_or(0, <[u8]>::len));
+    bytes.sum::<usize>() + kv::bulk::row_count(effects) * ITEM_OVERHEAD_BYTES
 }

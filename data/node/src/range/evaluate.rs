@@ -37,6 +37,10 @@ pub fn command(
         && let RestoreStep::Replay(replay) = &**step
     {
         kv::restore::replay(replay, &summary.closed, bounds, rows, effects)
+    } else if let Command::Restore(step) = command
+        && let RestoreStep::Fill(fill) = &**step
+    {
+        kv::restore::fill(fill, &summary.closed, bounds, effects)
     } else if let Command::Watch { keys } = command {
         // Its mark would fall with the `Finish` of a transaction that its client may already have seen commit.
         unless_locked(Reply::Mark(rows.0.marks.next(keys)), rows)

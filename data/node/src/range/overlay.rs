@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use countersign_kv::bulk;
 use countersign_raft::Index;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
@@ -23,8 +24,11 @@ impl<R: Rows + ?Sized> Rows for Changed<'_, R> {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        let within = self.0.iter().filter(|(_, it)| it.space == space && span.contains(&it.key));
-        let mut changed: BTreeMap<_, _> = within.map(|(_, it)| (&it.key[..], it.value.as_deref())).collect();
+        // A restore's keys are closed to every read but an export, so only a scan can meet rows in bulk.
+        let all = Vec::from_iter(self.0.iter().map(|(_, it)| bulk::spelled_out(std::slice::from_ref(*it))));
+        let within =
+            all.iter().flat_map(|it| it.iter()).filter(|it| it.space == space && span.contains(&it.key));
+        let mut changed: BTreeMap<_, _> = within.map(|it| (&it.key[..], it.value.as_deref())).collect();
         if changed.is_empty() {
             return self.1.scan(space, span, reverse, visit);
         }

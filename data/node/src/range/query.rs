@@ -218,7 +218,7 @@ pub fn opinion(copy: &State, read: &Read, store: &mut dyn Store, env: &Env) -> R
 fn queue(command: &Command) -> Queue {
     match command {
         Command::Export(_) => Queue::Walk,
-        Command::At(at) if matches!(at.read, snapshot::Read::Export(_)) => Queue::Walk,
+        Command::At(at) if matches!(at.read, snapshot::Read::Export(_)) => Queue::Export,
         Command::At(at) if matches!(at.read, snapshot::Read::Page { .. }) => Queue::Listing,
         Command::Page { limit, .. } if *limit > SHORT_PAGE_ROWS => Queue::Listing,
         Command::One(Op::Get { .. }) => Queue::Lookup,

@@ -3,7 +3,7 @@
 //! Stamps are part of the range's state, and are counted whether or not the feed is on. Records are each node's own.
 
 use countersign_kv::snapshot::List;
-use countersign_kv::taping;
+use countersign_kv::{bulk, taping};
 use countersign_types::command::{Command, Effect, Op, Route};
 use countersign_types::feed::{Beat, Change, Stamp, Tape};
 use countersign_types::restore::RestoreStep;
@@ -83,7 +83,7 @@ pub fn filled(records: Option<Box<Taped>>, effects: &[Effect]) -> Option<Box<Tap
     let mut records =
         records.filter(|it| !effects.is_empty() || (it.is_restores && !it.tape.bytes().is_empty()))?;
     if records.tape.bytes().is_empty() && !records.is_finish {
-        effects.iter().for_each(|effect| taping::effect(effect, &mut records.tape));
+        bulk::spelled_out(effects).iter().for_each(|effect| taping::effect(effect, &mut records.tape));
         records.tape.end_record();
     }
     Some(records)

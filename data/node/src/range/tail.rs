@@ -58,7 +58,7 @@ struct Dropped {
 /// What to keep of an entry, and the name of its first row. `None` unless it may have changed a client's data.
 fn given_up(copy: &State, position: Position, payload: Payload) -> Option<(GivenUp, String)> {
     let written = match (payload.stated().or(copy.ahead.written(position)).cloned(), payload) {
-        (Some(written), _) => written,
+        (Some(it), _) => Written { effects: kv::bulk::spelled_out(&it.effects).into(), ..it },
         (None, Payload::Work(Work { job: Job::Write(command), ticket, claim, clock, .. }))
             if claim.rows > 0 =>
         {

@@ -166,10 +166,10 @@ impl Store for WithLocks {
         }
     }
 
-    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]) {
+    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) {
         if space == Space::Locks {
-            for (key, value) in rows {
-                self.rows.insert(key.kept(), Row { value: value.kept(), is_stored: true });
+            for &(key, value) in rows {
+                self.rows.insert(key.into(), Row { value: value.into(), is_stored: true });
             }
         }
         self.store.write_sorted(space, span, rows);

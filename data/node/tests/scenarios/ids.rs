@@ -33,7 +33,7 @@ fn pay(cluster: &mut Cluster, account: &str, id: &str) -> i64 {
 fn export(cluster: &mut Cluster, at: Option<SnapshotId>) -> Vec<Item> {
     let export = Command::Export(Export { span: Span::default(), from: Cursor::START }.into());
     match cluster.ask(0, export.at(at)) {
-        Ok(Reply::Piece(piece)) => piece.items,
+        Ok(Reply::Piece(piece)) => piece.items.to_vec(),
         other => panic!("{other:?}"),
     }
 }

@@ -17,6 +17,7 @@ mod disputes;
 mod entries;
 mod epochs;
 mod feed;
+mod fills;
 mod forks;
 mod full_disks;
 mod hot_spots;

@@ -160,3 +160,17 @@ fn a_node_that_always_asks_for_more_room_is_passed_over() {
     rig.wait(TICK_MS);
     assert_ne!(rig.only_request().0, liar);
 }
+
+#[test]
+fn every_piece_of_a_backup_has_room_at_its_first_attempt() {
+    use countersign_types::command::Export;
+    use countersign_types::snapshot::SnapshotId;
+
+    let mut rig = Rig::new();
+    let export = Export { span: Default::default(), from: countersign_types::wire::replica::Cursor::START };
+    (0..8).for_each(|_| _ = rig.submit(Command::Export(export.clone().into()).at(Some(SnapshotId(1)))));
+    let sent = rig.sent();
+    let rooms =
+        Vec::from_iter(sent.iter().flat_map(|batch| &batch.requests).map(|it| it.reply_room as usize));
+    assert!(rooms.len() >= 8 && rooms.iter().all(|&room| room > MIB / 2), "{rooms:?}");
+}

@@ -20,6 +20,8 @@ use super::table::Entry;
 const SPAN_BYTES: usize = 256;
 /// A deleted span cuts a piece in several runs, and the manifest lists each new piece with twice a span's bounds.
 const CUT_PER_SPAN: usize = 8;
+/// A smaller copy is not worth a look at the gap after it.
+const LEAST_BRIDGED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
 pub struct Buffer {
@@ -131,11 +133,17 @@ impl Buffer {
         or_failed(self.rows.scan(what, may_wait).map(|places| places.map(unless_erased)))
     }
 
-    /// The spans that adjoining copies fill, in order, where those weigh at least `least_bytes`.
-    pub fn stretches(&self, space: Space, least_bytes: usize) -> Vec<Span> {
+    /// The spans that neighbouring copies fill, in order, where those weigh at least `least_bytes`. An image's pieces adjoin.
+    /// Between a restore's batches there are gaps, which count for nothing if `is_vacant` says so.
+    pub fn stretches(&self, space: Space, least_bytes: usize, is_vacant: impl Fn(Span) -> bool) -> Vec<Span> {
         let copied: Vec<_> = self.copied.iter().filter(|((of, _), _)| *of == space).collect();
         copied
-            .chunk_by(|(_, (end, _)), ((_, start), _)| end.as_ref() == Some(start))
+            .chunk_by(|(_, (end, bytes)), ((_, start), _)| {
+                let gap = |end: &Bytes| Span { start: end.clone(), end: Some(start.clone()) };
+                let is_bridged =
+                    |end: &Bytes| end < start && *bytes >= LEAST_BRIDGED_BYTES && is_vacant(gap(end));
+                end.as_ref().is_some_and(|end| end == start || is_bridged(end))
+            })
             .filter(|stretch| stretch.iter().map(|(_, (_, bytes))| bytes).sum::<usize>() >= least_bytes)
             .map(|stretch| Span {
                 start: stretch[0].0.1.clone(),

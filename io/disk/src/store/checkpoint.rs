@@ -84,7 +84,13 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
 
 /// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).
 fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::Result<Run> {
-    let stretches = frozen.buffer.stretches(space, shared.least_table_bytes() as usize);
+    let stretches = {
+        let (version, uncached) = (shared.version(), shared.tables.uncached());
+        let runs = &version.spaces[space as usize];
+        let is_vacant =
+            |gap: Span| runs.iter().all(|run| run.scan(&uncached, gap.clone(), false).next().is_none());
+        frozen.buffer.stretches(space, shared.least_table_bytes() as usize, is_vacant)
+    };
     let mut cuts =
         stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);

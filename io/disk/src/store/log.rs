@@ -83,7 +83,7 @@ pub struct Log {
     /// Only one thread writes these, and another sees its rows' slots through whatever handed it the clone.
     slots: Arc<[AtomicU64]>,
     used_slots: usize,
-    order: Order,
+    pub(super) order: Order,
     /// For each space, the chunks from its first row through its last.
     extents: [Range<usize>; Space::COUNT],
     /// The memory that it takes.

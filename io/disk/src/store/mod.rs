@@ -539,8 +539,8 @@ impl Store for DirStore {
         }
     }
 
-    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]) {
-        let keys = || rows.iter().map(|(key, _)| &key[..]);
+    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) {
+        let keys = || rows.iter().map(|(key, _)| *key);
         assert!(keys().is_sorted_by(|lower, upper| lower < upper), "the keys do not ascend");
         if rows.is_empty() || !keys().all(|key| self.fits(key)) {
             return;
@@ -555,7 +555,7 @@ impl Store for DirStore {
         for (key, (_, value)) in keys.iter().zip(rows) {
             self.tails.note_write(&mut self.cache, *key, Some(value));
         }
-        self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| &value[..])));
+        self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| *value)));
     }
 
     fn stage(&mut self) -> Box<dyn Staged> {

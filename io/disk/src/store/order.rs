@@ -157,10 +157,8 @@ impl Order {
             }) {
                 newest = merge(log, &older.items, &newest);
             }
-            match arrays.last_mut() {
-                Some(last) if newest.is_empty() => last.end = log.chunks(),
-                _ => arrays.push(Array { items: Arc::new(newest), end: log.chunks() }),
-            }
+            // Even if it is empty. Earlier clones could not use an array whose end had moved on.
+            arrays.push(Array { items: Arc::new(newest), end: log.chunks() });
         }
         let choices = [&arrays[..], if space == Space::Data { &self.inherited } else { &[] }];
         let usable =
@@ -220,4 +218,20 @@ fn heads_and_their_keys_sort_alike() {
             assert_eq!(Head::of(first).compare(&Head::of(second), || order), order, "{first:?} {second:?}");
         }
     }
+}
+
+#[test]
+fn a_clone_keeps_its_arrays_when_later_chunks_hold_only_other_spaces() {
+    let put = |log: &mut Log, space| {
+        (0..100u8).for_each(|number| log.put(super::key::Key::new(space, &[number]), Some(&[0; 50]), 0))
+    };
+    let sorted_chunks =
+        |log: &Log| log.order.catch_up(log, Space::Once, true).unwrap().last().map(|it| it.end);
+    let mut log = Log::default();
+    put(&mut log, Space::Once);
+    put(&mut log, Space::Data);
+    let earlier = log.clone();
+    assert_eq!(sorted_chunks(&earlier), Some(earlier.chunks()));
+    put(&mut log, Space::Data);
+    assert_eq!([&log, &earlier].map(sorted_chunks), [log.chunks(), earlier.chunks()].map(Some));
 }

@@ -43,7 +43,7 @@ fn threads_max(queue: Queue) -> usize {
     match queue {
         Queue::Lookup => 16,
         Queue::Listing => 8,
-        Queue::Walk => 4,
+        Queue::Walk | Queue::Export => 4,
         Queue::Image | Queue::Comparison => 2,
     }
 }
@@ -234,7 +234,7 @@ fn run(
         Queue::Lookup => shared.tables.ignoring_warmth(),
         Queue::Listing => shared.tables.clone(),
         Queue::Walk => shared.tables.uncached(),
-        Queue::Image => shared.tables.for_images(),
+        Queue::Image | Queue::Export => shared.tables.for_images(),
         Queue::Comparison => shared.tables.thorough(),
     };
     if queue != Queue::Lookup {
@@ -355,7 +355,8 @@ impl Rows for Reader<'_> {
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         (self.hand_on)();
-        let (mut bytes, mut courtesy) = (0, (self.queue == Queue::Image).then(Courtesy::default));
+        let (mut bytes, mut courtesy) =
+            (0, matches!(self.queue, Queue::Image | Queue::Export).then(Courtesy::default));
         let mut listing =
             Gathered::of(space, span, reverse).filter(|_| self.queue == Queue::Lookup && self.tail.is_none());
         // A short listing needs a block of several runs. This starts the disk on all, so that it sleeps only once.

@@ -187,7 +187,7 @@ fn compare_with_model(seed: u64) {
                     let span = Span { start: piece[0].0.clone(), end: Some(end) };
                     for store in [&mut store as &mut dyn Store, &mut model] {
                         if arrives {
-                            store.write_sorted(space, &span, piece);
+                            store.write_sorted(space, &span, &countersign_types::disk::lent(piece));
                         } else {
                             piece.iter().for_each(|(key, _)| store.put(space, key.clone(), None));
                         }
@@ -355,7 +355,11 @@ fn a_copied_range_is_written_once() {
     for first in (100_000..110_000).step_by(500) {
         let rows: Vec<_> =
             (first..first + 500).map(|number| (key(number), noise(random, 200).into())).collect();
-        store.write_sorted(Space::Data, &Span { start: key(first), end: Some(key(first + 500)) }, &rows);
+        store.write_sorted(
+            Space::Data,
+            &Span { start: key(first), end: Some(key(first + 500)) },
+            &countersign_types::disk::lent(&rows),
+        );
         store.put(Space::Data, key(first - 250), Some("changed".into()));
         let before = tables();
         checkpoint(&mut store);

@@ -330,3 +330,11 @@ fn a_page_that_cannot_be_read_to_its_end_denies_nothing() {
     fed.twist = Box::new(Some);
     assert_eq!(fed.whole(), ["k=k"]);
 }
+
+#[test]
+fn a_restores_batch_is_one_record_of_all_its_rows() {
+    let mut fed = Fed::new(3, 1);
+    crate::fills::close(&mut fed);
+    fed.ask(0, crate::fills::fill(&crate::fills::keys(2))).unwrap();
+    assert_eq!(fed.whole(), ["restoring {t} true", "{t}000=new {t}001=new"]);
+}
