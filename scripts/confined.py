@@ -101,12 +101,12 @@ def fields(path: Path) -> dict[str, int]:
     return {words[0].rstrip(":"): int(words[1]) for words in lines if words[1:] and words[1].isdigit()}
 
 
-def own_cgroup() -> Path:
+def own_cgroup(controller: str) -> Path:
     for line in Path("/proc/self/cgroup").read_text().splitlines():
         _, kinds, path = line.split(":", 2)
-        if "memory" in kinds.split(","):
-            return Path(f"/sys/fs/cgroup/memory{path}")
-    sys.exit("this needs the memory controller of cgroup v1")
+        if controller in kinds.split(","):
+            return Path(f"/sys/fs/cgroup/{controller}{path}")
+    sys.exit(f"this needs the {controller} controller of cgroup v1")
 
 
 class Cluster:
@@ -142,10 +142,14 @@ class Cluster:
             for node in self.nodes():
                 self.confine(node["name"], node["pid"], limit_mib)
 
-    def confine(self, name: str, pid: int, limit_mib: int) -> None:
-        group = own_cgroup() / f"{self.scratch.name}-{name}"
+    def group(self, controller: str, name: str) -> Path:
+        group = own_cgroup(controller) / f"{self.scratch.name}-{name}"
         group.mkdir(exist_ok=True)
         self.cgroups.add(group)
+        return group
+
+    def confine(self, name: str, pid: int, limit_mib: int) -> None:
+        group = self.group("memory", name)
         (group / "memory.limit_in_bytes").write_text(str(limit_mib << 20))
         with contextlib.suppress(OSError):
             (group / "memory.move_charge_at_immigrate").write_text("1")
