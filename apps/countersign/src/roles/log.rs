@@ -5,6 +5,9 @@
 //! that no one reads, counts as one that fails. So a thread of its own writes it. Others wait for their lines, so that no
 //! crash loses them, but only for a small part of their time, however slow the log is.
 //!
+//! A node notes hundreds of steps of moves a second, and each wait would cost its loop the core. So it hands a turn's notes
+//! over together, and waits only for its warnings.
+//!
 //! A file is synced only for those commands' lines, and no thread waits for that, or for those lines one by one.
 
 use std::fs::File;
@@ -20,7 +23,7 @@ use anyhow::{Context, Result};
 use countersign_types::rate::{Bucket, Rate};
 use signal_hook::consts::SIGHUP;
 use tracing::level_filters::LevelFilter;
-use tracing::{Metadata, Subscriber};
+use tracing::{Level, Metadata, Subscriber};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
@@ -35,6 +38,7 @@ const CROWDED_BYTES: usize = 1 << 20;
 const PACKED_BYTES: usize = MAX_UNWRITTEN_BYTES / 2;
 /// The name of the events whose author calls [`Log::try_flush`] after the last, and so need not wait for each.
 pub const FLUSHED_LATER: &str = "flushed later";
+const NODE_TARGET: &str = "countersign_node";
 /// A sound log takes a line in this time.
 const FREE_WAIT: Duration = Duration::from_micros(250);
 /// The microseconds that threads wait beyond that, all together. The burst is too short for a failover.
@@ -55,6 +59,19 @@ pub fn wait_for_last_lines() {
     INSTALLED.get().into_iter().for_each(|log| log.wait_until_written());
 }
 
+/// For the end of each of a node's turns.
+pub fn hand_over_notes() {
+    INSTALLED.get().into_iter().for_each(|log| log.hand_over_notes());
+}
+
+/// What its author does once a line is in memory.
+#[derive(Clone, Copy)]
+enum Then {
+    Waits,
+    WakesWriter,
+    HandsOverLater,
+}
+
 #[derive(Debug)]
 pub struct Log {
     name: String,
@@ -66,6 +83,8 @@ pub struct Log {
 #[derive(Debug, Default)]
 struct State {
     unwritten: Vec<u8>,
+    /// The writer may not know of some of those.
+    has_notes: bool,
     /// Those that no note has counted yet, and all.
     lost_lines: u64,
     lost_ever: u64,
@@ -216,7 +235,14 @@ impl Log {
         Some(format!("cannot write {}: {cause}", self.name))
     }
 
-    fn append(&self, line: &[u8], waits: bool) {
+    fn hand_over_notes(&self) {
+        let mut state = self.lock();
+        if std::mem::take(&mut state.has_notes) {
+            drop(self.ask(state, Duration::ZERO));
+        }
+    }
+
+    fn append(&self, line: &[u8], then: Then) {
         let mut state = self.lock();
         let is_first = state.unwritten.is_empty();
         if state.unwritten.len() < MAX_UNWRITTEN_BYTES {
@@ -225,10 +251,11 @@ impl Log {
             state.lost_lines += 1;
             state.lost_ever += 1;
         }
-        if waits {
-            drop(self.ask_briefly(state));
-        } else if is_first {
-            drop(self.ask(state, Duration::ZERO));
+        match then {
+            Then::Waits => drop(self.ask_briefly(state)),
+            Then::WakesWriter if is_first => drop(self.ask(state, Duration::ZERO)),
+            Then::WakesWriter => {}
+            Then::HandsOverLater => state.has_notes = true,
         }
     }
 
@@ -396,24 +423,31 @@ struct Authors(Arc<Log>);
 /// Each write is one whole line.
 struct Author<'a> {
     log: &'a Log,
-    waits: bool,
+    then: Then,
 }
 
 impl<'a> MakeWriter<'a> for Authors {
     type Writer = Author<'a>;
 
     fn make_writer(&'a self) -> Author<'a> {
-        Author { log: &self.0, waits: true }
+        Author { log: &self.0, then: Then::Waits }
     }
 
     fn make_writer_for(&'a self, event: &Metadata<'_>) -> Author<'a> {
-        Author { log: &self.0, waits: event.name() != FLUSHED_LATER }
+        let then = if event.name() == FLUSHED_LATER {
+            Then::WakesWriter
+        } else if *event.level() >= Level::INFO && event.target().starts_with(NODE_TARGET) {
+            Then::HandsOverLater
+        } else {
+            Then::Waits
+        };
+        Author { log: &self.0, then }
     }
 }
 
 impl Write for Author<'_> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.log.append(line, self.waits);
+        self.log.append(line, self.then);
         Ok(line.len())
     }
 
@@ -445,7 +479,7 @@ mod tests {
         let (reader, writer) = io::pipe().unwrap();
         let log = Log::start("the pipe".into(), writer).unwrap();
         let line = format!("{}\n", "x".repeat(999));
-        (0..COUNT).for_each(|_| log.append(line.as_bytes(), true));
+        (0..COUNT).for_each(|_| log.append(line.as_bytes(), Then::Waits));
         log.wait_until_written();
         assert!(log.try_flush().unwrap_err().contains(HANGS));
         assert!(log.known_failure().is_some());
@@ -477,7 +511,7 @@ mod tests {
         }
         let (taken, began) = (Arc::<AtomicUsize>::default(), Instant::now());
         let log = Log::start("the pipe".into(), Slow(taken.clone())).unwrap();
-        (0..200).for_each(|_| log.append(b"\n", true));
+        (0..200).for_each(|_| log.append(b"\n", Then::Waits));
         assert!(began.elapsed() < Duration::from_secs(10), "it waited for most lines");
         log.try_flush().unwrap().into_iter().for_each(|end| await_durable(&log, end));
         assert_eq!(taken.load(Ordering::SeqCst), 200);
@@ -489,11 +523,11 @@ mod tests {
         let (log, lines) = (Log::start("the pipe".into(), writer).unwrap(), vec![b'\n'; 2 << 20]);
         let mut read = |bytes| io::Read::read_exact(&mut reader, &mut vec![0; bytes]).unwrap();
         // The next two are gathered while this one is being written.
-        log.append(&lines, false);
+        log.append(&lines, Then::WakesWriter);
         read(1);
-        log.append(b"\n", false);
+        log.append(b"\n", Then::WakesWriter);
         let [first, second] = [(); 2].map(|()| {
-            log.append(&lines, false);
+            log.append(&lines, Then::WakesWriter);
             log.ask(log.lock(), Duration::ZERO).1
         });
         read(2 * lines.len());
@@ -529,7 +563,7 @@ mod tests {
     fn log_a_write() -> (Arc<Log>, u64, mpsc::Sender<io::Result<()>>) {
         let (syncs, outcomes) = mpsc::channel();
         let log = Log::start("the file".into(), Disk(outcomes)).unwrap();
-        log.append(b"sets\n", false);
+        log.append(b"sets\n", Then::WakesWriter);
         let end = log.try_flush().unwrap().expect("a line counts as written only once it is synced");
         (log, end, syncs)
     }
@@ -575,6 +609,20 @@ mod tests {
         });
         assert_eq!(log.lock().asked - asked, 1);
         assert_eq!(log.lost(), 0);
+    }
+
+    #[test]
+    fn a_nodes_notes_of_one_turn_are_handed_over_together_and_its_warnings_at_once() {
+        let (reader, writer) = io::pipe().unwrap();
+        let log = Log::start("the pipe".into(), writer).unwrap();
+        tracing::subscriber::with_default(log.clone().subscriber(LevelFilter::INFO), || {
+            (0..100).for_each(|_| tracing::info!(target: "countersign_node::replica", "a step"));
+            assert_eq!(log.lock().asked, 0);
+            (0..2).for_each(|_| log.hand_over_notes());
+            assert_eq!((log.lock().asked, BufReader::new(&reader).lines().take(100).count()), (1, 100));
+            tracing::warn!(target: "countersign_node::replica", "trouble");
+            assert_eq!(log.lock().asked, 2);
+        });
     }
 
     /// The kernel refuses to sync a pipe, which shows that it was asked to.

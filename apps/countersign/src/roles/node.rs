@@ -158,7 +158,9 @@ fn turn(network: &mut Network, gate: &mut Gate) -> Result<(), DiskError> {
     super::memory::tidy();
     let wait = if gate.node.has_backlog() { Duration::ZERO } else { Duration::MAX };
     network.receive(gate, wait, &mut |_, _| {});
-    network.flush_with_log(gate, |gate| gate.node.log_progress())
+    let flushed = network.flush_with_log(gate, |gate| gate.node.log_progress());
+    super::log::hand_over_notes();
+    flushed
 }
 
 fn open(
