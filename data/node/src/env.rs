@@ -1,6 +1,6 @@
 //! What a copy may know of its node. A copy only reads this: to change anything, it returns an action.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use countersign_chain::ChainClient;
@@ -87,6 +87,8 @@ pub struct Local {
     pub has_unapplied: bool,
     /// The size of the pieces of images to ask for now.
     pub piece_bytes: usize,
+    /// The steps of moves that it may consent to before the next tick.
+    pub steps_left: Cell<usize>,
     /// Each frozen view holds a clone, so this counts them.
     pub views: Arc<()>,
     pub small_views: Arc<()>,

@@ -219,9 +219,8 @@ pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * 
 
 // Membership
 
-pub const ASK_CONSENT_MS: Millis = 100;
-/// The moves that need a voter which sits out begin at random within this time.
-pub const SPREAD_STARTS_MS: Millis = 4_000;
+/// A copy keeps a request that it cannot answer yet. So a leader repeats one ever more rarely, unless that is to give up.
+pub const ASK_CONSENT_MS: std::ops::RangeInclusive<Millis> = 100..=1000;
 pub const ASK_REMOVAL_MS: Millis = 500;
 /// An order whose first step finds no majority for this long is given back.
 pub const REFUSED_AFTER_MS: Millis = 5000;
@@ -444,6 +443,13 @@ pub const IMAGE_BURST_MS: Millis = 50;
 pub const LOAD_PARTS: u64 = 16;
 pub const LATE_MS_PER_PART: f64 = 0.25;
 pub const PROMPT_MS: f64 = 2.0;
+/// A step costs each of its copies about half a millisecond. The most are for a prompt loop, and fall as it gets later.
+pub const STEPS_PER_TICK: std::ops::RangeInclusive<usize> = 4..=32;
+/// A node of the design has some 700 steps to take when its cell loses another.
+pub const LEAST_STEPS_PER_S: u64 = 50;
+pub const LEAST_POLLS_PER_TICK: usize = 12;
+pub const CHECKPOINT_MS_PER_LATE_MS: f64 = 50.0;
+pub const MOST_EXTRA_CHECKPOINT_MS: Millis = 750;
 /// Beyond this, the moves and the small images that a node has at once shrink in proportion.
 pub const SWAMPED_MS: f64 = 10.0;
 

@@ -7,7 +7,7 @@ use countersign_raft::Environment;
 use countersign_rules::step::Stage;
 use countersign_types::acts::Record;
 use countersign_types::disk::Files;
-use countersign_types::order::{DatedStatements, Order, Statement, Statements};
+use countersign_types::order::{DatedStatements, Ending, Order, Statement, Statements};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 
@@ -62,7 +62,16 @@ impl Teller {
             return;
         }
         let is_moving = || replicas.all().any(|replica| replica.state.open_order(env).is_some());
-        if now < self.gather_until && !self.news.is_empty() && is_moving() {
+        // A repair is ordered again only once the log has the receipt of the one that stalled.
+        let has_stalled = |&range: &RangeId| {
+            let statement = replicas.get(range).and_then(|replica| replica.statement(env));
+            matches!(statement, Some(Statement::Finished { ending: Ending::Abandoned { stalled: true }, .. }))
+        };
+        if now < self.gather_until
+            && !self.news.is_empty()
+            && is_moving()
+            && !self.news.iter().any(has_stalled)
+        {
             self.send_at = self.gather_until.min(now + GATHER_REVIEW_MS);
             return;
         }

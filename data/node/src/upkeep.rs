@@ -11,6 +11,7 @@ use countersign_types::snapshot::{CutRequest, SnapshotId, is_large};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Peer, RangeId, codec};
 
+use crate::env::Env;
 use crate::executor::{Executor, Services};
 use crate::limits::*;
 use crate::placement;
@@ -32,8 +33,8 @@ pub fn tick_copies(executor: &mut Executor) {
     let Executor { env, replicas, services, .. } = executor;
     let (is_all, changed) =
         (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
-    services.checkpoints.extra_spacing_ms =
-        if services.intake.has_images() { env.peers.scale().extra_checkpoint_ms() } else { 0 };
+    let shared_ms = if services.intake.has_images() { env.peers.scale().extra_checkpoint_ms() } else { 0 };
+    services.checkpoints.extra_spacing_ms = shared_ms.max(services.scheduler.extra_checkpoint_ms());
     env.peers.busy_copies = services.scheduler.waiting(Duty::Tick) as u64;
     services.scheduler.notice_ms = env.timeout(Timer::Notice);
     if is_all || !changed.is_empty() {
@@ -45,10 +46,26 @@ pub fn tick_copies(executor: &mut Executor) {
             executor.call(range, |_, turn| turn.out.need(Duty::Tick));
         }
     }
+    give_consents(executor);
+    let polls = executor.services.scheduler.polls_per_tick();
+    for duty in [Duty::PollLearner, Duty::PollOrder, Duty::PollStart] {
+        run_some(executor, &[duty], polls);
+    }
     for duty in [Duty::TickForNotice, Duty::TickLater, Duty::Tick] {
         executor.run(duty, |_| true);
     }
     start_moves(executor);
+}
+
+/// Those that have waited go first. What they leave is for the requests that come before the next tick.
+fn give_consents(executor: &mut Executor) {
+    let has_steps = |env: &Env| env.local.steps_left.get() > 0;
+    // One is kept back, so that no stream of later steps keeps a repair from beginning.
+    executor.env.local.steps_left.set(executor.services.scheduler.steps_per_tick() - 1);
+    executor.run(Duty::Consent, has_steps);
+    executor.env.local.steps_left.update(|steps| steps + 1);
+    executor.run(Duty::ConsentToStart, has_steps);
+    executor.run(Duty::Consent, has_steps);
 }
 
 /// Nearly every write asks for this, and has passed by now. So a copy is called only if it still waits.
@@ -77,19 +94,17 @@ pub fn count_load(executor: &mut Executor, elapsed_ms: Millis) {
     executor.stats().hot = hot;
 }
 
-/// A move that is under way needs a tick every time, and one that waits needs none. So a drain or a change of the
+/// A move that is under way needs ticks, and one that waits needs none. So a drain or a change of the
 /// copy count, however large, leaves the node's time to repairs. This many get in `at_least`, even if others are stuck.
 pub fn admit_moves(executor: &mut Executor, at_least: usize) {
-    let under_way = std::iter::from_fn(|| executor.next(Duty::CountOrder)).count();
-    let scheduler = &executor.services.scheduler;
-    let busy = under_way + scheduler.waiting(Duty::StartRepair) + scheduler.waiting(Duty::StartMove);
+    let duties = [Duty::PollOrder, Duty::PollStart, Duty::StartRepair, Duty::StartMove];
+    let busy = duties.map(|duty| executor.services.scheduler.waiting(duty)).iter().sum();
     run_some(executor, &[Duty::AdmitMove], BUSY_ORDERS.saturating_sub(busy).max(at_least));
 }
 
-/// To follow the copies' tick, in which each move that is starting says so.
 fn start_moves(executor: &mut Executor) {
-    let starting = std::iter::from_fn(|| executor.next(Duty::CountStart)).count();
-    let room = executor.services.scheduler.starting_window().saturating_sub(starting);
+    let scheduler = &executor.services.scheduler;
+    let room = scheduler.starting_window().saturating_sub(scheduler.waiting(Duty::PollStart));
     run_some(executor, &[Duty::StartRepair, Duty::StartMove], room);
 }
 
@@ -142,6 +157,7 @@ fn pull_images(executor: &mut Executor, has_room: bool) {
     let pieces_per_s = env.limits().repair_bytes_per_s as usize / env.options.piece_bytes;
     services.intake.most_small =
         services.scheduler.unless_swamped(pieces_per_s.min(CONCURRENT_IMAGES) * SMALL_IMAGES_PER_LARGE);
+    services.intake.gives_way = env.local.steps_left.get() == 0 && services.scheduler.is_swamped();
     let [catching_up, imaging] =
         [Lane::Entries, Lane::Images].map(|lane| services.intake.running(lane, env.now(), healthy_voters));
     let mut pulls = 0;

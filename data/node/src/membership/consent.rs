@@ -1,7 +1,7 @@
 //! A copy consents to a step only if the order is in its own map, and it has seen the reason for the step itself.
 //! The leader's word counts for nothing.
 
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index, Term};
 use countersign_rules::SplitReason;
 use countersign_rules::step::{self, Stage};
 use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task, Voters};
@@ -19,9 +19,28 @@ use crate::range::state::State;
 use crate::work::background::Task as Work;
 use crate::work::scheduler::Duty;
 
+/// A leader's request for a consent, and when it last came.
+pub struct Asked {
+    pub leader: Seat,
+    pub term: Term,
+    pub version: Version,
+    pub step: Step,
+    pub through: Index,
+    pub at: Millis,
+}
+
+impl Asked {
+    /// A leader that still wants it has repeated it within this time.
+    pub fn is_recent(&self, env: &Env) -> bool {
+        env.now() - self.at < env.peers.patience(2 * *ASK_CONSENT_MS.end())
+    }
+}
+
 /// What a copy has seen for itself, beyond its map and which nodes it hears.
 #[derive(Default)]
 pub struct Consents {
+    /// The one that it has yet to answer.
+    pub asked: Option<Box<Asked>>,
     /// The last one that it gave, which spares signing it again and verifying it in the entry.
     pub given: Option<Box<Signed<Consent>>>,
     /// The version whose learner made no progress while this copy led.
@@ -43,6 +62,15 @@ impl Consents {
         if !self.requests.take(env.now(), Rate { per_s, burst: per_s }, 1) {
             self.busy_until = env.now() + BUSY_FOR_MS;
         }
+    }
+
+    /// Whether a consent to the step would be a new one, and take a move forward. Clients wait for splits and merges.
+    pub fn is_paced(&self, copy: &State, step: Step, env: &Env) -> bool {
+        let Some((order, _)) = copy.open_order(env) else { return false };
+        let consent = Consent::to(order, copy.shape().version, step);
+        order.task.cause().is_some()
+            && !matches!(step, Step::Abandon { .. })
+            && self.given.as_ref().is_none_or(|given| given.value != consent)
     }
 
     pub fn give(&mut self, copy: &State, step: Step, env: &Env, out: &mut Actions) -> Option<Signature> {

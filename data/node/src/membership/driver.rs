@@ -28,7 +28,6 @@ pub struct Driver {
     may_start: bool,
     /// Until then its move takes up room among those that the node is starting.
     starting_until: Millis,
-    put_off_until: Option<Millis>,
     /// A merge now would leave every snapshot open.
     pub keeps_snapshots: bool,
     work: Option<Box<Work>>,
@@ -67,34 +66,22 @@ impl Driver {
         (self.may_start, self.starting_until) = (true, env.now() + STARTING_MS);
     }
 
-    /// A lost rack's repairs all begin together, which is more than a starved voter can take beside the requests that need it.
-    fn puts_off(&mut self, copy: &State, env: &Env) -> bool {
-        let sits_out = |node| env.peers.alone.sits_out(node) && env.expects(node);
-        copy.shape().voters.iter().any(|seat| sits_out(seat.node))
-            && !copy.shape().is_quorum(|node| env.hears(node) && !sits_out(node))
-            && env.now()
-                < *self.put_off_until.get_or_insert_with(|| env.now() + env.random() % SPREAD_STARTS_MS)
-    }
-
     /// `split_at` is where this leader itself finds that the range should split.
     pub fn drive(&mut self, copy: &State, split_at: Option<&Bytes>, env: &Env, out: &mut Actions) -> Next {
         let Some((order, stage)) = copy.open_order(env) else {
-            (self.work, self.put_off_until) = (None, None);
+            self.work = None;
             return Next::Wait;
         };
         let (version, now) = (copy.shape().version, env.now());
         self.work.take_if(|work| work.version != version);
         let is_new_move = stage == Stage::Waiting && !order.task.arriving().is_empty();
         if is_new_move && self.work.is_none() && !self.may_start {
-            out.need(if self.puts_off(copy, env) { Duty::TickLater } else { queue_for(copy, env) });
+            out.need(queue_for(copy, env));
             return Next::Wait;
         }
-        [Duty::Tick, Duty::CountOrder].into_iter().for_each(|duty| out.need(duty));
-        if now < self.starting_until
-            && (stage != Stage::Learning || copy.estimated_bytes() < SLOW_TO_COPY_BYTES)
-        {
-            out.need(Duty::CountStart);
-        }
+        let is_starting = now < self.starting_until
+            && (stage != Stage::Learning || copy.estimated_bytes() < SLOW_TO_COPY_BYTES);
+        out.need(if is_starting { Duty::PollStart } else { Duty::PollOrder });
         if !copy.is_steady() {
             return Next::Wait;
         }
@@ -319,7 +306,7 @@ impl Work {
 
     /// Asks for the consents that are missing, this copy's own among them, until there are enough.
     fn gather(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Next {
-        let Some((pending, _)) = &self.pending else { return Next::Wait };
+        let Some((pending, since)) = &self.pending else { return Next::Wait };
         if let Ok(verified) = pending.finish() {
             self.pending = None;
             // A key that has consented may have been replaced since. Then it asks again.
@@ -333,9 +320,11 @@ impl Work {
         }
         // In a large cluster an answer is more likely late than lost, and asking again makes it later.
         let slowest_ms = copy.shape().members().map(|seat| env.slowness_ms(seat.node)).max().unwrap_or(0);
-        self.ask_at =
-            env.now() + env.peers.patience(ASK_CONSENT_MS * env.peers.scale().thinning()) + slowest_ms;
         let (shape, step) = (copy.shape(), pending.step());
+        let waited_ms = if matches!(step, Step::Abandon { .. }) { 0 } else { env.now() - since };
+        let least_ms = ASK_CONSENT_MS.start() * env.peers.scale().thinning();
+        let wait_ms = (waited_ms / 2).max(least_ms).min(*ASK_CONSENT_MS.end());
+        self.ask_at = env.now() + env.peers.patience(wait_ms) + slowest_ms;
         let counts = |seat: &Seat| match step {
             Step::Promote | Step::Join { .. } => true,
             Step::Remove { seat: leaving, .. } => *seat != leaving,

@@ -1,18 +1,20 @@
 //! Hands each message from another copy of the range to the job that it concerns.
 
-use countersign_raft::{Index, RaftMessage, Term};
+use countersign_raft::{Environment, RaftMessage, Term};
+use countersign_types::ProcessId;
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, Summary};
-use countersign_types::{ProcessId, Version};
 
 use super::copy::Replica;
 use super::turn::{Finished, Turn};
 use crate::action::Action;
+use crate::membership::consent::Asked;
 use crate::range::tail::Tail;
 use crate::scrub::versions::{self};
-use crate::transfer::catch_up::Asked;
+use crate::transfer::catch_up;
 use crate::transfer::laps::Pace;
+use crate::work::scheduler::Duty;
 
 use crate::trust::{clock, lives};
 
@@ -35,7 +37,7 @@ impl Replica {
                     &self.state,
                     from,
                     nonce,
-                    Asked { commit, last, is_preview },
+                    catch_up::Asked { commit, last, is_preview },
                     turn,
                 );
             }
@@ -67,7 +69,9 @@ impl Replica {
         let is_from_leader = self.state.leader(env) == Some(from);
         match (body, &mut self.leader) {
             (Body::AskConsent { version, step, through }, _) if is_from_leader => {
-                self.consent(from, (version, step, through), turn)
+                let asked = Asked { leader: from, term, version, step, through, at: env.now() };
+                self.consents.asked = Some(Box::new(asked));
+                self.consent(turn)
             }
             (Body::Consent { version, step, signature, rebuilt_at }, Some(leader)) => {
                 // The consent is older than the verdict, or the verdict was lost.
@@ -156,16 +160,30 @@ impl Replica {
         self.follow_map(turn);
     }
 
-    fn consent(&mut self, leader: Seat, (version, step, through): (Version, Step, Index), turn: &mut Turn) {
-        let (Turn { env, out, .. }, copy) = (turn, &self.state);
+    /// Answers the leader's request, or keeps it until the copy has caught up and its node has a step to spare.
+    pub(super) fn consent(&mut self, Turn { env, out, .. }: &mut Turn) {
+        let copy = &self.state;
+        let is_open = |it: &Asked| {
+            (Some(it.leader), it.term) == (copy.leader(env), copy.raft.term())
+                && it.version >= copy.shape().version
+                && it.is_recent(env)
+        };
+        let Some(asked) = self.consents.asked.take().filter(|it| is_open(it)) else { return };
+        let Asked { leader, version, step, through, .. } = *asked;
         // One change at a time: the step before must be applied, and no other under way.
         let is_caught_up = copy.shape().version == version
             && copy.is_settled()
             && copy.applied() >= through
             && copy.raft.may_answer();
+        let is_paced = self.consents.is_paced(copy, step, env);
+        if !is_caught_up || (is_paced && env.local.steps_left.get() == 0) {
+            self.consents.asked = Some(asked);
+            return out.need(if step == Step::AddLearner { Duty::ConsentToStart } else { Duty::Consent });
+        }
         self.consents.is_fit_to_merge =
             copy.is_checked() && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
-        if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
+        if let Some(signature) = self.consents.give(copy, step, env, out) {
+            env.local.steps_left.update(|steps| steps - usize::from(is_paced));
             // To absorb is to promise that the other range's copy is frozen for good, and to freeze that the order is kept.
             let promise = if matches!(step, Step::Absorb | Step::Freeze) {
                 Action::PromiseForNode

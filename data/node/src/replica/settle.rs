@@ -53,6 +53,10 @@ impl Replica {
                 NextTick::Never => {}
             }
         }
+        if turn.out.duties.contains(Duty::Tick) && !self.state.latest().has_voter(env.me) {
+            turn.out.duties.remove(Duty::Tick);
+            turn.out.need(Duty::PollLearner);
+        }
         ask_for_review(raft, turn);
         if raft.needs_flush() {
             turn.out.need(Duty::Flush);

@@ -21,6 +21,8 @@ impl Replica {
         let (env, copy) = (turn.env, &mut self.state);
         match (duty, &mut self.leader) {
             (Duty::Tick | Duty::TickLater | Duty::TickForNotice, _) => self.tick(turn),
+            (Duty::PollOrder | Duty::PollStart | Duty::PollLearner, _) => self.tick(turn),
+            (Duty::Consent | Duty::ConsentToStart, _) => self.consent(turn),
             (Duty::Apply, _) => {
                 self.check(turn);
                 self.apply(turn);
@@ -88,11 +90,11 @@ impl Replica {
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, self.comparison.is_suspicious(), env, turn.out);
         } else if let Some((order, _)) = self.state.open_order(env) {
-            if self.state.raft.following(env).is_some() {
-                self.state.raft.check_leader(env, &mut turn.out.raft);
-            } else {
+            if self.state.raft.following(env).is_none() {
                 // Its fellows need to know whether it is cut off from the destination too.
                 order.task.arriving().iter().for_each(|seat| turn.out.push(Action::Probe(seat.node)));
+            } else if self.consents.asked.as_ref().is_none_or(|it| !it.is_recent(env)) {
+                self.state.raft.check_leader(env, &mut turn.out.raft);
             }
             turn.out.need(Duty::TickLater);
         }

@@ -25,6 +25,8 @@ pub struct Intake {
     pub received_bytes: u64,
     /// How many of the smallest it may take at once.
     pub most_small: usize,
+    /// The node is short of time for the moves of ranges that it votes in, which no other node can take from it.
+    pub gives_way: bool,
 }
 
 #[derive(Default)]
@@ -70,7 +72,10 @@ impl Intake {
         for weight in running.extract_if(.., |it| healthy_voters(it.0).is_none()).filter_map(|it| it.1) {
             *expected = Some((weight.max(expected.map_or(LARGE, |it| it.0) / 2), now + HOLD_MS));
         }
-        let most = (self.most_small / queue.expected_weight()).max(CONCURRENT_IMAGES);
+        let most = match lane {
+            Lane::Images if self.gives_way => 1,
+            _ => (self.most_small / queue.expected_weight()).max(CONCURRENT_IMAGES),
+        };
         while queue.running.len() < most
             && let Some((_, range)) = queue.waiting.pop_first()
         {
@@ -122,6 +127,15 @@ mod tests {
     #[test]
     fn small_images_are_taken_many_at_a_time() {
         assert_eq!(after_small_images().1.len(), CONCURRENT_IMAGES * SMALL_IMAGES_PER_LARGE);
+    }
+
+    #[test]
+    fn a_node_that_gives_way_still_takes_one_image_and_its_missed_entries() {
+        let mut intake = Intake { gives_way: true, ..Intake::default() };
+        (0..9).for_each(|range| intake.add(Lane::Images, RangeId(range), 2));
+        (9..18).for_each(|range| intake.add(Lane::Entries, RangeId(range), 2));
+        let running = [Lane::Images, Lane::Entries].map(|lane| intake.running(lane, 0, |_| Some(2)).len());
+        assert_eq!(running, [1, CONCURRENT_IMAGES]);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use countersign_liveness::Scale;
+use countersign_types::machine::TICK_MS;
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::{Millis, RangeId};
 
@@ -31,8 +32,6 @@ pub enum Duty {
     AwaitSave,
     /// A leader has served something in this second.
     CountLoad,
-    /// A leader has worked on an order since the last tick.
-    CountOrder,
     /// It may have a statement for the command log.
     Tell,
 
@@ -54,8 +53,16 @@ pub enum Duty {
     HandOver,
     /// Let a move that no lost copy makes urgent join those that wait to start.
     AdmitMove,
-    /// A move that it has started still takes up room in the node's [window](Scheduler::starting_window).
-    CountStart,
+    /// A tick for the leader of an order that is under way. Copies take [turns](Scheduler::polls_per_tick) at these three.
+    PollOrder,
+    /// The same for a move that still takes up room in the node's [window](Scheduler::starting_window).
+    PollStart,
+    /// The same for a copy that is no voter.
+    PollLearner,
+    /// Answer the leader's request for a consent, as far as the node has [steps](Scheduler::steps_per_tick) left.
+    Consent,
+    /// The same for a move's first step. These come last, so that moves end before more begin.
+    ConsentToStart,
     /// Start the move of a range that one more failure would stop. These go before all others.
     StartRepair,
     StartMove,
@@ -173,6 +180,29 @@ impl Scheduler {
         })
     }
 
+    /// How many steps of moves the node consents to between two ticks. No step is taken without a consent, so this bounds
+    /// what moves add to any turn, whoever leads them. A late loop also has fewer ticks, down to a floor in time.
+    pub fn steps_per_tick(&self) -> usize {
+        let steps = *STEPS_PER_TICK.end() as f64 * PROMPT_MS / self.late_ms.max(PROMPT_MS);
+        let floor = (TICK_MS + self.late_ms as Millis) * LEAST_STEPS_PER_S / 1000;
+        (steps as usize).max(*STEPS_PER_TICK.start()).max(floor as usize)
+    }
+
+    /// Moves go on as their notes come, so most ticks find nothing to do. Hundreds that wait must not cost more than a few.
+    pub fn polls_per_tick(&self) -> usize {
+        self.steps_per_tick().max(LEAST_POLLS_PER_TICK)
+    }
+
+    /// How much longer new copies gather for a checkpoint, which saves every copy that has changed.
+    pub fn extra_checkpoint_ms(&self) -> Millis {
+        let late_ms = if self.waiting(Duty::PollLearner) > 1 { self.late_ms - PROMPT_MS } else { 0.0 };
+        ((late_ms * CHECKPOINT_MS_PER_LATE_MS) as Millis).min(MOST_EXTRA_CHECKPOINT_MS)
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.late_ms > SWAMPED_MS
+    }
+
     /// Many moves at once save round trips. But where cores are what is short, they only make clients wait.
     pub fn unless_swamped(&self, at_once: usize) -> usize {
         (at_once as f64 * SWAMPED_MS / self.late_ms.max(SWAMPED_MS)) as usize
@@ -276,6 +306,15 @@ mod tests {
             scheduler.starting_window()
         };
         assert_eq!([0.0, 8.0, 40.0, 400.0].map(window), [336, 112, 28, 4]);
+    }
+
+    #[test]
+    fn a_late_node_takes_fewer_steps_of_moves_but_never_stops() {
+        let per_s = |late_ms: Millis| {
+            let scheduler = Scheduler { late_ms: late_ms as f64, ..Scheduler::default() };
+            scheduler.steps_per_tick() as u64 * 1000 / (TICK_MS + late_ms)
+        };
+        assert_eq!([0, 5, 20, 60, 380].map(per_s), [1600, 480, 100, 50, 50]);
     }
 
     #[test]

@@ -358,7 +358,7 @@ fn a_learner_that_differs_keeps_an_emptied_voter_from_taking_the_only_other_imag
 /// A learner hears late that two voters have passed an idle range's last write. The emptied voter then gets no image.
 #[test]
 #[should_panic(expected = "it never happened that it had its image")]
-fn known_issue_that_voter_gets_an_image_if_it_is_emptied_a_second_after_the_last_write() {
+fn known_issue_that_voter_gets_an_image_if_it_is_emptied_just_after_the_last_write() {
     empty_a_voter_beside_a_learner(false);
 }
 
@@ -379,8 +379,8 @@ fn empty_a_voter_beside_a_learner(awaits_learner: bool) {
     cluster.run(100);
     cluster.crash(laggard);
     (0..2).for_each(|_| cluster.outrun_the_logs("bulk"));
-    cluster.run(1_000);
     if awaits_learner {
+        cluster.run(1_000);
         // It follows two voters, and so could get no further once one has lost its disk.
         cluster.run_until("the learner had applied all", |it| {
             it.copy(learner, FIRST).unwrap().applied == it.copy(altered, FIRST).unwrap().last

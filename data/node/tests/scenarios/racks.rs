@@ -1,10 +1,13 @@
 //! How soon a cell of a large cluster repairs the node that it has lost with a rack.
 
+use std::collections::BTreeSet;
+
 use countersign_types::machine::TICK_MS;
+use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HEARTBEAT_MS;
-use countersign_types::wire::replica::Body;
-use countersign_types::{Millis, ProcessId, Role};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Message, Millis, ProcessId, Role};
 
 use crate::altered::bodies;
 use crate::cluster::{Cluster, DEAD_AFTER_MS};
@@ -66,7 +69,14 @@ fn large_images_that_begin_among_small_ones_queue_again_and_are_still_streamed()
     }
     cluster.lose_power(LOST);
     cluster.history.clear();
-    cluster.run(DEAD_AFTER_MS + 6_000);
+    // The first pieces are late, so that all the other copies queue behind them.
+    cluster.lose(|sent| piece(sent).is_some());
+    cluster.run_until("an image began", |it| !it.lost.is_empty());
+    cluster.run(600);
+    cluster.heal();
+    let late = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(&late);
+    cluster.run(5_400);
     cluster.settle();
     let begun = cluster.history.iter().filter_map(piece).filter(|it| it.number == 0).count();
     assert!((ranges.len() + 1..=ranges.len() + 30).contains(&begun), "{begun} for {}", ranges.len());
@@ -105,6 +115,66 @@ fn repairs_that_queue_at_a_starved_destination_go_elsewhere() {
     println!("they took {took_ms} ms");
     assert!(took_ms < 8_000 && cluster.reported.contains(&Kind::LearnerStalled));
     assert!(!cluster.reported.contains(&Kind::StallDisputed));
+}
+
+/// It runs once in 80 ms, and is half of the only majority of about 90 ranges.
+#[test]
+fn a_starved_voter_takes_a_few_steps_of_repairs_in_each_turn_and_is_seldom_asked_again() {
+    let mut cluster = Cluster::new(5, 300);
+    (0..25).for_each(|_| cluster.stall(&[STARVED], 60, |_| {}));
+    cluster.lose_power(LOST);
+    let (lost_ms, mut consents, mut requests, mut most) = (cluster.now_ms(), BTreeSet::new(), 0, 0);
+    while cluster.map().copies_on(LOST) > 0 {
+        assert!(cluster.now_ms() - lost_ms < 30_000, "{}", cluster.describe());
+        cluster.history.clear();
+        cluster.stall(&[STARVED], 60, |_| {});
+        let before = consents.len();
+        for sent in &cluster.history {
+            let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { continue };
+            for Note { range, body, .. } in notes.iter() {
+                match body {
+                    Body::Consent { step: Step::Abandon { .. }, .. } => {}
+                    Body::Consent { version, .. } if sent.from.id == STARVED => {
+                        consents.insert((range, version));
+                    }
+                    Body::AskConsent { .. } if sent.to == STARVED => requests += 1,
+                    _ => {}
+                }
+            }
+        }
+        most = most.max(consents.len() - before);
+    }
+    let took_ms = cluster.now_ms() - lost_ms - DEAD_AFTER_MS;
+    println!("{} consents in {took_ms} ms, {most} at once, for {requests} requests", consents.len());
+    assert!(consents.len() > 200 && most <= 8 && requests < 8 * consents.len());
+}
+
+/// Nodes of a large cluster gather their receipts for seconds while any of their moves is under way.
+#[test]
+fn a_repair_that_stalls_is_ordered_again_without_waiting_for_other_moves() {
+    let mut cluster = Cluster::new(6, 60);
+    cluster.least_nodes = 2_000;
+    cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.restart(node));
+    cluster.run(8_000);
+    // Its peers cannot reach the first destination, and no image arrives anywhere else either.
+    let is_node = |id: ProcessId| id.0 < 6;
+    cluster.lose(|sent| piece(sent).is_some());
+    cluster.lose_power(LOST);
+    cluster.run_until("the repairs were ordered", |it| it.map().orders().len() > 0);
+    let order = cluster.map().orders().next().unwrap().clone();
+    let destination = order.task.arriving()[0].node;
+    cluster.run(1_000);
+    cluster.lose(move |sent| {
+        piece(sent).is_some() || (sent.touches(destination) && is_node(sent.from.id) && is_node(sent.to))
+    });
+    let voter = cluster.map().voters(order.range).iter().map(|it| it.node).find(|&it| it != LOST).unwrap();
+    let version = |it: &Cluster| it.copy(voter, order.range).unwrap().shape.version;
+    cluster.run_until("it was given up", |it| version(it) > order.version + 1);
+    let given_up_ms = cluster.now_ms();
+    cluster
+        .run_until("it was ordered again", |it| it.map().order(order.range).is_some_and(|it| *it != order));
+    println!("{} ms", cluster.now_ms() - given_up_ms);
+    assert!(cluster.now_ms() - given_up_ms < 6_500);
 }
 
 #[test]

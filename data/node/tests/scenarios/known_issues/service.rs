@@ -224,8 +224,18 @@ fn known_issue_a_voter_gets_its_image_though_its_link_to_another_is_cut() {
 #[test]
 #[should_panic(expected = "it never happened that the move ended")]
 fn known_issue_a_move_ends_though_its_new_copy_is_cut_from_a_voter_that_stays() {
+    move_beside_a_cut_link(0, 1);
+}
+
+#[test]
+fn that_move_ends_if_neither_voter_leads() {
+    move_beside_a_cut_link(2, 1);
+}
+
+/// The voters are given by their places in the order of succession.
+fn move_beside_a_cut_link(leaving: usize, staying: usize) {
     let mut cluster = Cluster::new(4, 1);
-    let ([_, staying, leaving], newcomer) = (cluster.voters(), cluster.spare());
+    let ([leaving, staying], newcomer) = ([leaving, staying].map(|at| cluster.voters()[at]), cluster.spare());
     cluster.write("a");
     cluster.lose(move |sent| sent.touches(staying) && sent.touches(newcomer));
     cluster.drain(leaving);
