@@ -1,6 +1,6 @@
 # Snapshots by epochs
 
-> **The data path.** Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. **Not built yet.**
+> **The data path.** Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. Building it found three more.
 
 ## The problem
 
@@ -9,6 +9,8 @@ No snapshot was made under load on 450 or 1,000 nodes. [Today's](the-cut.md) nee
 A snapshot promises real-time order between clients, so something must pause. There are 30 to 54 routers, they are trusted, and a pause there needs no disk.
 
 ## The design
+
+This is the design as it was modelled. [The product](#as-built) differs in places.
 
 Each attempt has an *epoch*, a number above all earlier ones. A seal is *plain*, *marked* for an epoch, or *new* in one.
 
@@ -59,10 +61,46 @@ It was also weak at first: with a fifth of the commands payments, locks held mos
 | Routers hold replies, and go on sending | Locks would not wait for the pause. But a router that has not enrolled must then hold its replies too, and no one can tell it when to stop |
 | A pause for each cell | Two cells' pauses must still overlap, so the slowest node sets it |
 
-## What building it must settle
+## As built
 
-- The pause lasts as long as the slowest router's round trip. A late router costs the attempt.
-- A liar beside a node that missed the arming can answer an unmarked read. That is two failed copies, and the limit today too. A search of the model for it, which we stopped after twenty minutes, did not find it.
-- A stolen key could use the epochs up. Bound them by the charter's number, as beats are.
-- A `Finish` can follow a range's opening and yet be in the snapshot. The feed's records are whole values, so replaying it on a backup is harmless, but a restore to a beat must not stop before it.
-- Ranges that a rebuild or a dispute has touched must count that as an unmarked change.
+It is on once rules 7 are signed. No stored format of the release changed.
+
+| The model | The product | Why |
+|---|---|---|
+| Routers talk to the driver | Each thread is a session of its own. Letters go through six nodes at once, under a MAC that only driver and session can make | Routers have no links to each other, and embedded clients and backups have no address. The quickest relay sets the pace |
+| The driver knows routers | Nodes invite each session that sends a request, for 20 to 320 ms before they are armed | Busy sessions are then never turned away, and idle ones cost nothing |
+| A seal can be *new* | The snapshot's id is the hash of a secret, and the opening is an entry that holds it. Sessions tell each node the secret ahead of their next request | A backup's key drives attempts. With a bare number its thief could open another's snapshot early. And sealed writes are no longer once the moment has passed |
+| A read has a seal | Half of its challenge is the marking | Followers' confirmations cover that already, so no message changed |
+| A range keeps its last unmarked change | It is packed into the half of the summary's hash that nothing read | A new field would have changed images and records |
+| Keep brings all that was listed | It brings one change. A range that needs another says which, and the driver looks that up | Ten bytes for each range, and splits need no care |
+| An outcome and a `Finish` have a field | The epoch is one more row among the changes | No step changed, nor did the driver of transactions. An outcome from before the signing simply has none |
+| Unarmed nodes lie in one rack | No range may have a majority of them | Two nodes that are down in different cells should not stop backups |
+
+**What the model left to settle.**
+
+- *A late router costs the attempt.* It waits 220 ms, or 880 in a large cluster, and then *defies* the attempt: it has nodes disarm. The driver rests four times as long, and allows 1 s the next time. Each session also keeps an account, so a hostile driver gets a fifth of its time.
+- *A liar beside a node that missed the arming* can still answer an unmarked read. That is two failed copies.
+- *Epochs* begin at the charter's number, and go on by the date. A node that knows a higher one says so. A liar can use them up, but only until the amendment that revokes it.
+- *The feed* needs nothing. A transaction is one record at its home, which a restore replays if it follows the home's opening. Our note that records are whole values was wrong.
+- *Rebuilds and disputes* already counted as changes. But a rebuild also deleted the range's epoch, and its later payments would have joined the snapshots that other ranges still had. The model has no rebuilds. A rebuilt range now begins at its node's date, or the highest epoch that the node knows. So that rests on a clock, if the survivor had missed the snapshot.
+
+**What building it found.**
+
+- A late `Finish` changes what a snapshot holds, which no entry did before. A follower that had not applied it would have vouched for the old answer beside a lying leader. It now gives no opinion until then.
+- A range that cannot open a snapshot must still let reads through. We first took any entry of the epoch for that, which a liar could have logged in advance. Such an entry must hold the secret, and counts as a change.
+- A session first defied only the leader that had turned it away. Its followers stayed armed, and a read waited 3.4 s for a dead driver. A session now tells every copy, and nodes disarm 3 s after their driver's last word.
+- A late `Finish` first scanned its key's old values as it was applied, and the simulator's check of the event loop failed 14 seeds of 24. The list now names its last 32 epochs, so they are plain lookups, made beforehand. A `Finish` that is later than all of those ends the older snapshots of its range.
+
+## What each round costs
+
+Calculated for 1,000 nodes, a million ranges and 200 sessions. The driver's router logs the time of each.
+
+| Round | Messages | Work |
+|---|---|---|
+| Invite | 4 to each node, 1 from each node to each busy session, and 24 for each session | 320 ms, in which the driver begins to sort the ranges by leader |
+| Arm | 1 list from each node | 39 MB to the driver, and a million entries in a set. It waits for the slowest node, or for 1.6 s of silence |
+| Pause | 6 from the driver, and about 20 for each session | Two round trips through the quickest relay |
+| Prove | 1 request for each range, and 4 a second to each node | Two entries in each range. At the measured 5.5 µs a request, 5.5 s of one router's thread |
+| End | 1 to each node | It waits only until no range depends on the silent ones |
+
+So Prove sets the time, as Keep did. Sharing it among the enrolled sessions is the next step. Every `Decide` and `Finish` now also looks up its range's list.

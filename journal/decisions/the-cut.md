@@ -2,6 +2,8 @@
 
 > **The data path.** Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values.
 
+Once rules 7 are signed, [routers pause in place of nodes](snapshots-by-epochs.md). The moment is kept as this page says.
+
 **Problem.** A transfer is a debit in one range and then a credit in another. With 100,000 accounts and payments running, five trial balances
 out of five were wrong, and a restored backup held 104 half transfers and 43,928 cents that never existed. No clock may be trusted, and the
 order of a transfer's legs lives in the client, so markers in the cluster's own messages cannot carry it. Some writes have to wait.

@@ -627,6 +627,8 @@ pub enum Reply {
     /// The command has had no effect, and must wait for the lock with this key. No client ever gets this.
     Locked(Box<Bytes>),
     Glimpse(Box<Glimpse>),
+    /// The range has opened the snapshot after this change, and it is not [proved](crate::snapshot::Phase::Prove) yet.
+    Unproved(crate::attempt::LastChange),
 }
 
 const _: () = assert!(size_of::<Reply>() == size_of::<Value>());

@@ -64,6 +64,7 @@ enum Purpose {
     Stamped,
     HashedSealed,
     Envelope,
+    Letter,
 }
 
 /// What the seal covers in an entry that release 0.3.0 stored.
@@ -242,6 +243,11 @@ impl Key {
     /// For a session's batch of reads, from a key that only its router has.
     pub fn challenge(&self, session: u64, batch: u64) -> u64 {
         u64::from_le_bytes(shortened(Purpose::Challenge, &(session, batch), |bytes| self.mac(bytes)).0)
+    }
+
+    /// Between a snapshot's driver and a router's session.
+    pub fn letter(&self, contents: &impl Serialize) -> Tag {
+        shortened(Purpose::Letter, contents, |bytes| self.mac(bytes))
     }
 
     fn mac(&self, bytes: &[u8]) -> Tag {

@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::attempt::{LastChange, Moment};
 use crate::command::{Command, Export, Op};
 use crate::moment::{Digest, Proof};
 use crate::{Bytes, Hash, Millis, Span};
@@ -29,6 +30,11 @@ pub fn extra_ms(ranges: usize, members: u64) -> Millis {
 /// of busy nodes some are always late.
 pub fn pause_factor(members: u64) -> u64 {
     (1 + members / 128).min(4)
+}
+
+/// How long a driver waits for nodes to be armed. No request waits meanwhile.
+pub fn arming_ms(members: u64) -> Millis {
+    1_500 * pause_factor(members)
 }
 
 /// Whether a cluster is of a size at which some nodes are always slow, and still lead ranges.
@@ -210,6 +216,21 @@ pub enum Phase {
     Release,
     /// Makes a backup's snapshot last for another [`LEASE_MS`].
     Renew,
+    /// As `Keep`, for a snapshot that the range has opened right after this change. Until then no one can read it. The reply is
+    /// [`Unproved`](crate::command::Reply::Unproved) if it followed another, or while a transaction that it holds is unfinished.
+    /// Only the moment's driver may send this.
+    Prove {
+        life_ms: Millis,
+        moment: Moment,
+        after: LastChange,
+    },
+}
+
+impl Phase {
+    /// Whether it is the step by which a range takes a new snapshot on.
+    pub fn keeps(&self) -> bool {
+        matches!(self, Self::Keep { .. } | Self::Prove { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

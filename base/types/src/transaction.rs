@@ -121,7 +121,8 @@ pub struct Finish {
     pub name: Name,
     /// Where the sender has learnt the outcome. Locks that name another home stay as they are.
     pub home: Bytes,
-    /// In the order of their rows. None, if the transaction has not committed.
+    /// In the order of their rows. None, if the transaction has not committed. A last one of [`Space::Past`] changes nothing, and
+    /// gives the home's epoch at the commit.
     pub changes: Vec<Effect>,
 }
 

@@ -216,6 +216,10 @@ impl Map {
         self.ranges.get(id).map_or_else(Voters::new, |range| Voters::from_slice(&range.voters))
     }
 
+    pub fn has_changed_since(&self, id: RangeId, height: Height) -> bool {
+        self.ranges.get(id).is_some_and(|range| range.changed_at > height)
+    }
+
     pub fn version(&self, id: RangeId) -> Option<Version> {
         self.ranges.get(id).map(|range| range.version)
     }

@@ -3,7 +3,6 @@
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Op, StepKind, Write};
 use countersign_types::restore::RestoreStep;
-use countersign_types::snapshot::Phase;
 use countersign_types::transaction::Ask;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +58,7 @@ pub fn only_deletes(command: &Command) -> bool {
         Command::One(op) => adds_nothing(op),
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
         // A backup is most wanted when disks are full, and keeps no old values while nothing is written.
-        Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
+        Command::Snapshot(step) => step.snapshot.is_backups() || !step.phase.keeps(),
         Command::Purge { .. } | Command::Cancel { .. } => true,
         Command::Restore(step) if matches!(**step, RestoreStep::Fill(_)) => false,
         Command::Restore(step) => {

@@ -35,14 +35,12 @@ pub fn write(
         Command::Atomic { ops, .. } => execute_all(ops, clock, source, effects).map(Reply::Each),
         Command::Import { items } => backup::import(items, bounds, clock, source, effects).map(Reply::One),
         Command::Restore(step) => restore::run(step, bounds, clock, source, effects).map(Reply::One),
-        Command::Snapshot(step) => {
-            Ok(Reply::Snapshot(Box::new(snapshot::step(step, bounds, clock, source, effects)?)))
-        }
+        Command::Snapshot(step) => snapshot::step(step, bounds, clock, source, effects),
         Command::Purge { span } => {
             let reply = purge::run(span, bounds, clock, None, source, effects)?;
             Ok(reply.unwrap_or_else(|| purge::unfinished(span)))
         }
-        Command::Across(step) => Ok(Reply::Across(locks::run(step, clock, source, effects)?.into())),
+        Command::Across(step) => Ok(Reply::Across(locks::run(step, bounds, clock, source, effects)?.into())),
         Command::Cancel { .. } => Ok(Reply::Cancelled),
         _ => unreachable!("no other command writes"),
     }

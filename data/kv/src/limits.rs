@@ -18,7 +18,8 @@ pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 /// without a break, at about a microsecond for each.
 pub const MAX_COMMAND_KEYS: usize = 5_000;
 /// The most effects of one entry. Each key may also keep a `ONCE` id, or lose a lock, and a transaction has a row of its own.
-pub const MAX_EFFECTS: usize = 2 * MAX_COMMAND_KEYS + 1;
+/// A [late](crate::snapshot::late) one has two more.
+pub const MAX_EFFECTS: usize = 2 * MAX_COMMAND_KEYS + 3;
 /// The most that one reply may hold, as [`value_bytes`] counts.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
 /// The most stored values that one command may read. Even a delete reads the value, to count the key.
@@ -248,6 +249,7 @@ fn any_reply_bytes(reply: &Reply) -> usize {
         }
         Reply::Purged { rest } => ITEM_OVERHEAD_BYTES + codec::size(rest),
         Reply::Piece(piece) => ITEM_OVERHEAD_BYTES + piece.items.bytes().len(),
+        Reply::Unproved(_) => ITEM_OVERHEAD_BYTES,
         Reply::Snapshot(range) => ITEM_OVERHEAD_BYTES + codec::size(range),
         Reply::Snapshots(managed) => ITEM_OVERHEAD_BYTES + codec::size(managed),
         Reply::Restore(standing) => ITEM_OVERHEAD_BYTES + codec::size(standing),

@@ -8,7 +8,6 @@ use countersign_types::command::{Command, Effect, Fault, Item, Reply, Route, Val
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
 use countersign_types::feed::{BySpan, Change, Tape};
 use countersign_types::restore::{Closed, Fill, Replay, Restore, RestoreId, RestoreStep, Stage, Standing};
-use countersign_types::snapshot::Phase;
 use countersign_types::{Bytes, Span, codec, keys};
 
 use crate::draft::Draft;
@@ -21,7 +20,7 @@ use crate::{Clock, backup, bulk, check_view, item_bytes, parse_integer};
 pub fn refuses(closed: &[Closed], command: &Command) -> bool {
     closed.iter().any(|Closed { span: closed, .. }| match command {
         // No snapshot opens while keys are closed, so any that can be read is from before the restore.
-        Command::Snapshot(step) => matches!(step.phase, Phase::Keep { .. }),
+        Command::Snapshot(step) => step.phase.keeps(),
         Command::At(_) | Command::Export(_) | Command::Restore(_) | Command::Cancel { .. } => false,
         Command::Across(step) if step.is_ending() => false,
         Command::Page { span, .. } | Command::Purge { span } => closed.overlaps(span),

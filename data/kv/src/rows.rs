@@ -4,6 +4,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::disk::Space;
 use countersign_types::keys;
 use countersign_types::restore::RestoreStep;
+use countersign_types::snapshot::Phase;
 use countersign_types::transaction::Ask;
 
 use crate::locks::rows::{self, Subject};
@@ -46,6 +47,9 @@ pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
         }
         _ if space == Space::Locks => match (command, rows::subject(key)) {
             (Command::At(_) | Command::Export(_), _) => false,
+            (Command::Snapshot(step), Some(Subject::Outcome(..))) => {
+                matches!(step.phase, Phase::Prove { .. })
+            }
             (Command::Across(step), _) => *locks::tag_of(space, key) == *step.tag,
             (Command::One(_) | Command::Atomic { .. }, Some(Subject::Packed(tag))) => {
                 locks::wanted_by(command).iter().any(|it| *locks::tag_of(it.space, &it.key) == *tag)

@@ -1,4 +1,4 @@
-//! The snapshots whose moments are being fixed, and the node's pause of writes for them.
+//! UNTIL-SIGNED: the snapshots whose moments are being fixed, and the node's pause of writes for them.
 //!
 //! No snapshot's exactness rests on the pause: a write that gets through only keeps its range from opening the
 //! snapshot. So the node is free to end a pause, and that is what bounds a driver that is slow, dead or hostile.

@@ -19,6 +19,7 @@ use countersign_types::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::attempts::Attempts;
 use crate::beats::Beats;
 use crate::cuts::Cuts;
 use crate::limits::*;
@@ -58,6 +59,7 @@ pub struct Local {
     pub started_at: Millis,
     pub is_stopping: bool,
     pub isolation: Isolation,
+    pub attempts: Attempts,
     pub cuts: Cuts,
     pub beats: Beats,
     /// Copies add to these as they apply entries.

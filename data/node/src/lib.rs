@@ -10,7 +10,7 @@
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust`, `acts` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `beats`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `presence`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `attempts`, `cuts`, `beats`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `permit`, `presence`, `limits` |
 //!
 //! `docs/internals/tour.md` follows a write, a read and a move through them.
 
@@ -18,6 +18,7 @@ mod action;
 mod acts;
 #[cfg(feature = "alterations")]
 mod alterations;
+mod attempts;
 mod beats;
 mod boot;
 mod burden;

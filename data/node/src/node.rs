@@ -89,10 +89,12 @@ impl Machine for Node {
                 if env.local.isolation.on_probation {
                     self.heartbeats.pong(from, (0, None), env, &mut services.outgoing.out);
                 }
+                env.local.attempts.invite(from, &mut services.outgoing.out);
                 self.note_head(from, head);
                 self.server.handle(&mut self.executor, from, (session, challenge), &requests);
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Writes { head, writes })) => {
+                env.local.attempts.invite(from, &mut services.outgoing.out);
                 self.note_head(from, head);
                 self.server.handle_writes(&mut self.executor, from, &writes);
             }
@@ -100,6 +102,9 @@ impl Machine for Node {
                 if env.role(node) == Some(Role::Node) {
                     env.peers.suspect(node);
                 }
+            }
+            (Role::Router | Role::Reader, Message::Client(ClientMessage::AttemptToNode(message))) => {
+                upkeep::attempt(&mut self.executor, from, *message)
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::CutRequest(id, request))) => {
                 // The driver then has it hold first. A backup's has sent nothing else from which it could know.
@@ -167,6 +172,7 @@ impl Machine for Node {
         env.clock = now;
         env.chain.handle_link_down(now, peer, &mut services.outgoing.out);
         self.server.reminders.lose(peer);
+        env.local.attempts.lose(peer, now.steady_ms);
         env.peers.alone.claims.note_closed_link(peer.id);
         if peer.guest == 0 && env.role(peer.id) == Some(Role::Node) {
             self.heartbeats.note_closed_link(peer.id, env);
@@ -177,6 +183,7 @@ impl Machine for Node {
         self.begin(now);
         let Executor { env, services, .. } = &mut self.executor;
         env.chain.handle_tick(now, &mut services.outgoing.out);
+        env.local.attempts.tick(now.steady_ms);
         self.follow_map();
         self.tick_health();
 

@@ -118,7 +118,12 @@ impl<'a> PlainReads<'a> {
     }
 
     /// Answers those that it can, and returns where each of the others begins.
-    pub fn answer(&mut self, executor: &mut Executor, to: Peer, key: &Key) -> Vec<&'a [u8]> {
+    pub fn answer(
+        &mut self,
+        executor: &mut Executor,
+        (to, challenge): (Peer, u64),
+        key: &Key,
+    ) -> Vec<&'a [u8]> {
         let Executor { env, replicas, services, actions, .. } = executor;
         replicas.prefetch(self.reads.iter().map(|read| read.request.range));
         let (mut at_hand, work_max) = ([None; PREFETCHED_KEYS], env.budgets.step_work(Class::Light));
@@ -138,6 +143,7 @@ impl<'a> PlainReads<'a> {
             let (mut work, is_claim) = (keys.len() + bytes_work(bytes), wanted == Wanted::Claim);
             let fits = work <= work_max && (!is_claim || bytes <= reply_room as usize);
             let replica = replicas.get_mut(range).filter(|_| fits && env.budgets.allows(Class::Plain))?;
+            replica.state.may_show(challenge, env).then_some(())?;
             let news = match *since {
                 Some(since) => Some(News::of(&mut replica.state, || keys.iter().copied(), since)?),
                 None => None,

@@ -3,14 +3,17 @@
 use std::cell::Cell;
 
 use countersign_raft::{Environment, Index, Timer};
+use countersign_types::attempt::{Attempt, Epoch, LastChange, Marking};
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Pressure, Space};
 use countersign_types::order::Shape;
 use countersign_types::report::{Kind, Report};
 use countersign_types::snapshot::{CutRequest, SnapshotId, is_large};
+use countersign_types::wire::attempts::ToNode;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Peer, RangeId, codec};
 
+use crate::attempts::Copies;
 use crate::env::Env;
 use crate::executor::{Executor, Services};
 use crate::limits::*;
@@ -19,6 +22,7 @@ use crate::range::opening;
 use crate::range::state::State;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
+use crate::replicas::Replicas;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{
     MISSED_KEY, NODE_KEY, NOTEBOOK_KEY, OBJECTIONS_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode,
@@ -330,7 +334,34 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     );
 }
 
-/// Does the node's part in fixing a snapshot's moment.
+/// Does the node's part in an attempt at a snapshot. Its sender asks again until this node has its charter.
+pub fn attempt(
+    Executor { env, replicas, services, .. }: &mut Executor,
+    from: Peer,
+    (attempt, message): (Attempt, ToNode),
+) {
+    if attempt.is_possible(env.chain.charter()) {
+        let size = (env.chain.map().range_count(), env.chain.map().serving_members());
+        env.local.attempts.handle(
+            (from, attempt, message),
+            (replicas, size),
+            env.clock,
+            &mut services.outgoing.out,
+        );
+    }
+}
+
+impl Copies for Replicas {
+    fn epoch(&self) -> Epoch {
+        self.all().filter_map(|it| it.state.summary.keeping).max().unwrap_or(0)
+    }
+
+    fn list(&mut self, marking: Marking, is_alone: bool) -> Vec<(RangeId, LastChange)> {
+        self.all_mut().filter_map(|it| opening::list(&mut it.state, marking, is_alone)).collect()
+    }
+}
+
+/// UNTIL-SIGNED: does the node's part in fixing a snapshot's moment.
 pub fn cut(executor: &mut Executor, drain: &mut Drain, driver: Peer, id: SnapshotId, request: CutRequest) {
     let Executor { env, replicas, .. } = executor;
     let (now_ms, may_end_pause) =

@@ -46,7 +46,8 @@ impl Router {
             } else {
                 pending.note_challenge(*challenge.get_or_insert_with(|| {
                     self.challenges += 1;
-                    self.own_key.challenge(session, self.challenges)
+                    let drawn = self.own_key.challenge(session, self.challenges);
+                    self.enrolment.marking.map_or(drawn, |it| it.challenge(drawn))
                 }));
                 self.push_read(now, (node, number), &mut requests, out);
             }

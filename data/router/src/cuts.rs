@@ -2,8 +2,11 @@
 
 use std::collections::VecDeque;
 
+use countersign_types::attempt::Attempt;
 use countersign_types::command::Route;
+use countersign_types::seal::Key;
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
+use countersign_types::wire::attempts::{ToDriver, ToNode};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Outbox, ProcessId, Span};
 
@@ -15,15 +18,23 @@ const MAX_REPLIES: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct CutMail {
-    requests: Vec<(ProcessId, SnapshotId, CutRequest)>,
+    requests: Vec<(ProcessId, ClientMessage)>,
+    answers: VecDeque<(ProcessId, Attempt, ToDriver)>,
     replies: VecDeque<(ProcessId, SnapshotId, CutReply)>,
 }
 
 impl CutMail {
     pub fn send(&mut self, out: &mut Outbox) {
-        for (node, id, request) in self.requests.drain(..) {
-            out.send(node, ClientMessage::CutRequest(id, request));
+        self.requests.drain(..).for_each(|(node, request)| out.send(node, request));
+    }
+
+    /// Each node's list of its copies can be large, so only one is kept.
+    pub fn receive_answer(&mut self, from: ProcessId, (attempt, answer): (Attempt, ToDriver)) {
+        let is_list = |it: &ToDriver| matches!(it, ToDriver::Armed { .. });
+        if is_list(&answer) {
+            self.answers.retain(|(node, _, earlier)| *node != from || !is_list(earlier));
         }
+        self.answers.extend((self.answers.len() < MAX_REPLIES).then_some((from, attempt, answer)));
     }
 
     pub fn receive(&mut self, from: ProcessId, id: SnapshotId, reply: CutReply) {
@@ -34,7 +45,21 @@ impl CutMail {
 impl Router {
     /// It leaves at the next flush.
     pub fn send_cut(&mut self, node: ProcessId, id: SnapshotId, request: CutRequest) {
-        self.cut_mail.requests.push((node, id, request));
+        self.cut_mail.requests.push((node, ClientMessage::CutRequest(id, request)));
+    }
+
+    /// So does this, ahead of any request.
+    pub fn send_attempt(&mut self, node: ProcessId, attempt: Attempt, message: ToNode) {
+        self.cut_mail.requests.push((node, ClientMessage::AttemptToNode((attempt, message).into())));
+    }
+
+    pub fn poll_attempt(&mut self) -> Option<(ProcessId, Attempt, ToDriver)> {
+        self.cut_mail.answers.pop_front()
+    }
+
+    /// The key that it shares with a member.
+    pub fn key_with(&mut self, member: ProcessId) -> Option<Key> {
+        self.keys.with(member, self.chain.identity(), self.chain.charter())
     }
 
     pub fn patience_ms(&self) -> Millis {

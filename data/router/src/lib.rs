@@ -30,6 +30,7 @@ mod across;
 mod approvers;
 mod batches;
 mod cuts;
+mod enrolment;
 mod limits;
 mod log;
 mod outages;

@@ -170,3 +170,10 @@ pub const RECORD_REPEAT_MS: Millis = 2_000;
 pub const MAX_WAITING_USERS: usize = 16_384;
 /// Of one user's name or rights.
 pub const MAX_RECORDED_TEXT_BYTES: usize = 16 << 10;
+
+/// A session that waits for a snapshot's driver writes to it again this often.
+pub const JOIN_AGAIN_MS: Millis = 60;
+/// It marks its requests for no longer than this, which is longer than any driver takes to arm the nodes.
+pub const MARKING_MS: Millis = 15_000;
+/// For this long after an attempt has ended, it tells each node how.
+pub const TELLING_MS: Millis = 5_000;

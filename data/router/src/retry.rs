@@ -114,6 +114,7 @@ impl Router {
                 self.found_leader(now, range, from);
             }
             Outcome::Spent(_) => {}
+            Outcome::Unmarked(armed) => self.handle_unmarked(now, (from, number), *armed),
             Outcome::Unseen => self.handle_unseen(now, from, number),
             Outcome::Locked => self.handle_locked(now, from, number),
             Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),

@@ -1,4 +1,4 @@
-//! Fixes a snapshot's moment, in three rounds with every node. Writes pause from the second to the third.
+//! UNTIL-SIGNED: fixes a snapshot's moment, in three rounds with every node. Writes pause from the second to the third.
 //!
 //! A cluster that runs transactions across tags has one more after the first, in which those that have committed finish.
 //! A large cluster has its slow nodes hold in a round of their own, so that only their few ranges wait for them.
@@ -65,7 +65,7 @@ pub fn is_large(router: &Router) -> bool {
     snapshot::is_large(router.log().map().serving_members())
 }
 
-fn live_nodes(router: &Router) -> Vec<ProcessId> {
+pub fn live_nodes(router: &Router) -> Vec<ProcessId> {
     let map = router.log().map();
     map.charter().with_role(Role::Node).filter(|&node| !map.is_dead(node)).collect()
 }

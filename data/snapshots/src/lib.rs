@@ -1,18 +1,15 @@
 //! Makes, lists and drops snapshots, as a client of a [`Router`]. It does no I/O.
 //!
-//! A [`Driver`] carries out [`Command::Snapshots`] in rounds, each of which asks every node (`cut`) or every range (`round`):
+//! A [`Driver`] carries out [`Command::Snapshots`]. An `attempt` fixes a snapshot's moment with nodes and routers, and a `round`
+//! asks every range to prove it, or to list or drop snapshots.
 //!
-//! ```text
-//! nodes:   Prepare ──> Hold ──> Resume
-//!             ^                   │
-//! ranges:     └─── Drop <── no ── Keep ── yes ──> created
-//! ```
-//!
-//! Writes pause only from the hold to the resume, which is one round trip however many ranges there are. A driver that
-//! dies leaves nothing that lasts: a pause ends by itself, and so does a snapshot that was opened but not kept.
+//! Requests pause only for one round trip among the routers, however many ranges there are and however slow their nodes. A driver
+//! that dies leaves nothing that lasts: a pause ends by itself, and so does a snapshot that was opened but not proved.
 
+mod attempt;
 mod cut;
 mod limits;
+mod listed;
 mod operation;
 mod round;
 mod sorting;
@@ -107,7 +104,7 @@ impl Driver {
             self.requests.remove((tag - FIRST_OWN_TAG) as usize);
         self.stuck -= usize::from(is_stuck);
         self.window.note_reply(now.steady_ms - since_ms, router.log().charter().members.len());
-        // The range has split since the span was learnt.
+        // The range has split since the span was learnt, or needs another proof.
         if let Some(rest) = self.operations[place].1.absorb(span, result) {
             self.unsent.push_back((place, vec![rest]));
         }
@@ -117,6 +114,12 @@ impl Driver {
 
     /// The part of [`Self::poll_done`] that gives its own results.
     pub fn poll(&mut self, router: &mut Router, now: Now) -> Option<(u64, Result<Reply, Failure>)> {
+        while let Some((node, id, answer)) = router.poll_attempt() {
+            let mut attempts = self.operations.iter_mut().filter_map(|(_, (_, it))| it.attempt());
+            if let Some(attempt) = attempts.find(|it| it.id == id) {
+                attempt.absorb(router, node, answer, now.steady_ms);
+            }
+        }
         while let Some((node, id, reply)) = router.poll_cut() {
             self.operations.iter_mut().for_each(|(_, (_, it))| it.absorb_cut(node, id, reply, now.steady_ms));
         }
@@ -141,7 +144,7 @@ impl Driver {
             let awaited = self.requests.iter().map(|(_, it)| (it.place, &it.span)).chain(unsent);
             let first_awaited =
                 || awaited.filter(|(of, _)| *of == place).map(|(_, span)| span.start.clone()).next();
-            match operation.next(router, (now.steady_ms, may_linger), fresh_id, first_awaited) {
+            match operation.next(router, (now, may_linger), fresh_id, first_awaited) {
                 Next::Wait => return,
                 Next::Ask(groups) => self.unsent.extend(groups.into_iter().map(|spans| (place, spans))),
                 Next::Answer(managed) => self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed))))),
@@ -164,7 +167,7 @@ impl Driver {
             let next = self.unsent.iter().position(is_awaited).unwrap_or(0);
             let (place, spans) = &mut self.unsent[next];
             for span in spans.drain(spans.len().saturating_sub(BATCH_REQUESTS)..) {
-                let step = self.operations[*place].1.step(span.clone());
+                let step = self.operations[*place].1.step(span.clone(), router);
                 let request = Request { place: *place, span, since_ms: now.steady_ms, is_stuck: false };
                 let tag = FIRST_OWN_TAG + self.requests.insert(request) as u64;
                 router.submit(now, tag, Command::Snapshot(Box::new(step)));

@@ -29,6 +29,16 @@ pub const LINGERING_REQUESTS: usize = *REQUESTS.start() / MAX_COMMANDS;
 /// meanwhile, and a million at once would hold them up for most of a second.
 pub const SORTED_AT_ONCE: usize = 16_384;
 pub const SORT_EVERY_MS: Millis = 20;
+/// Busy sessions have this long to enrol before nodes are armed. It grows by a large cluster's `slow_pause_factor`.
+pub const INVITE_MS: Millis = 20;
+/// Sessions pause for at most this long in a command's first attempt. It grows by `pause_factor`.
+pub const PAUSE_MS: Millis = 220;
+/// A driver whose epoch was too low tries again within this time.
+pub const OVERTAKEN_MS: Millis = 60;
+/// A node that has not heard of a lost attempt's end by then has disarmed by itself.
+pub const END_MS: Millis = 3_000;
+/// While several nodes are silent, the driver checks this often whether any range depends on them. That grows likewise.
+pub const CHECK_EVERY_MS: Millis = 100;
 /// A node that has not replied is asked again this often.
 pub const RESEND_MS: Millis = 100;
 /// A round goes on without the nodes that are left once none has replied for this long.

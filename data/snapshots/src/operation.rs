@@ -1,14 +1,18 @@
 //! One command for the whole cluster: which stage it is at, and which comes next.
 
 use countersign_router::Router;
+use countersign_types::attempt::Epoch;
 use countersign_types::command::Reply;
 use countersign_types::snapshot::{
-    self, CutReply, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId, UNKEPT_LIFE_MS,
+    self, CutReply, Manage, Managed, Owner, Phase, RangeReply, RangeStep, Refusal, SnapshotId, UNKEPT_LIFE_MS,
 };
-use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
+use countersign_types::wire::attempts::REST_PER_PAUSE;
+use countersign_types::{Bytes, Failure, Feature, Millis, Now, ProcessId, Span};
 
+use crate::attempt::{Attempt, Lost};
 use crate::cut::{self, Cut, Ended};
-use crate::limits::LOST_ATTEMPTS;
+use crate::limits::{LOST_ATTEMPTS, OVERTAKEN_MS};
+use crate::listed::Unproved;
 use crate::round::Round;
 use crate::sorting::Sorting;
 
@@ -30,10 +34,15 @@ pub enum Next {
 enum Stage {
     /// Before an attempt, or after the last.
     Idle,
+    /// Until the attempt's moment. The ranges are sorted meanwhile.
+    Moment(Sorting),
+    /// UNTIL-SIGNED: the same, with nodes that pause.
     Nodes(Cut),
     /// Before a round of this phase.
     Sorting(Phase, Sorting),
     Ranges(Round),
+    /// These ranges have the snapshot. Nodes have yet to say that they were armed until then.
+    Proved(Vec<Span>),
     /// Some ranges may have opened a snapshot that others have not.
     Failed,
 }
@@ -42,8 +51,14 @@ pub struct Operation {
     manage: Manage,
     since_ms: Millis,
     id: SnapshotId,
-    /// What nodes know the latest attempt by.
-    attempt: SnapshotId,
+    attempt: Option<Box<Attempt>>,
+    /// The next attempt needs a higher epoch than this, and begins no sooner.
+    epoch: Epoch,
+    rested_ms: Millis,
+    /// An attempt was lost by its pause, or after that.
+    has_paused: bool,
+    /// UNTIL-SIGNED: what nodes know the latest cut by.
+    cut: SnapshotId,
     attempted_ms: Millis,
     /// Nodes have been told to forget that attempt, though its round has not ended.
     is_forgotten: bool,
@@ -62,7 +77,11 @@ impl Operation {
             manage,
             since_ms,
             id,
-            attempt: id,
+            attempt: None,
+            epoch: 0,
+            rested_ms: since_ms,
+            has_paused: false,
+            cut: id,
             attempted_ms: since_ms,
             is_forgotten: false,
             stage: Stage::Idle,
@@ -73,15 +92,34 @@ impl Operation {
     }
 
     /// What this round asks of the range at the start of `span`.
-    pub fn step(&self, span: Span) -> RangeStep {
+    pub fn step(&self, span: Span, router: &Router) -> RangeStep {
         let Stage::Ranges(round) = &self.stage else { unreachable!("only a round asks") };
-        RangeStep { span, snapshot: self.id, phase: round.phase }
+        let phase = match (round.phase, &self.attempt) {
+            (Phase::Keep { life_ms }, Some(attempt)) => attempt.proof(&span.start, life_ms, router),
+            (phase, _) => phase,
+        };
+        RangeStep { span, snapshot: self.id, phase }
+    }
+
+    pub fn attempt(&mut self) -> Option<&mut Attempt> {
+        self.attempt.as_deref_mut()
     }
 
     /// As [`Round::absorb`].
     pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>) -> Option<Span> {
         let Stage::Ranges(round) = &mut self.stage else { unreachable!("a round waits for all its results") };
-        round.absorb(span, result)
+        let (Ok(Reply::Unproved(after)), Some(attempt)) = (&result, &mut self.attempt) else {
+            return round.absorb(span, result);
+        };
+        match attempt.note_unproved(&span.start, *after) {
+            Unproved::Misguessed => Some(span),
+            Unproved::Unfinished => round.absorb(span, Err(Failure::Unavailable)),
+            Unproved::Unlisted => {
+                let lacks =
+                    RangeReply { end: span.end.clone(), holds: false, is_full: false, open: Vec::new() };
+                round.absorb(span, Ok(Reply::Snapshot(lacks.into())))
+            }
+        }
     }
 
     /// Has a round that is lost ask no more ranges. `withdraw` returns how many were still to be asked.
@@ -95,7 +133,7 @@ impl Operation {
 
     pub fn absorb_cut(&mut self, node: ProcessId, id: SnapshotId, reply: CutReply, now_ms: Millis) {
         if let Stage::Nodes(cut) = &mut self.stage
-            && id == self.attempt
+            && id == self.cut
         {
             cut.absorb(node, reply, now_ms);
         }
@@ -106,10 +144,11 @@ impl Operation {
     pub fn next(
         &mut self,
         router: &mut Router,
-        (now_ms, may_linger): (Millis, bool),
+        (now, may_linger): (Now, bool),
         mut fresh_id: impl FnMut(Owner) -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
+        let now_ms = now.steady_ms;
         let (taken_ms, extra_ms) = (now_ms - self.since_ms, extra_ms(router));
         let has_time = taken_ms < extra_ms / 2;
         let is_last_attempt = taken_ms > router.patience_ms() / 2 + extra_ms * 3 / 4;
@@ -117,8 +156,9 @@ impl Operation {
         // A range that is down can keep a lost round open for seconds, and many others would log their reads meanwhile.
         let is_lost = matches!(&self.stage, Stage::Ranges(round) if round.is_lost() && round.awaited > 0);
         if !std::mem::replace(&mut self.is_forgotten, is_lost) && is_lost {
-            cut::forget(self.attempt, router);
+            self.forget(router, now_ms);
         }
+        self.attempt.iter_mut().for_each(|it| it.remind(router, now_ms));
         loop {
             match (&mut self.stage, self.manage) {
                 (Stage::Idle, _) if self.is_answered && self.lost.is_empty() => return Next::End,
@@ -129,8 +169,48 @@ impl Operation {
                     if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
                         return self.answer(Managed::Refused(refusal));
                     }
-                    (self.attempt, self.attempted_ms) = (fresh_id(owner), now_ms);
-                    self.stage = Stage::Nodes(Cut::new(self.attempt, router, now_ms));
+                    if now_ms < self.rested_ms {
+                        return Next::Wait;
+                    }
+                    (self.cut, self.attempted_ms) = (fresh_id(owner), now_ms);
+                    if router.log().charter().has(Feature::SnapshotEpochs) {
+                        let attempt = Attempt::new(self.cut, (self.epoch, self.has_paused), router, now);
+                        (self.epoch, self.attempt, self.stage) =
+                            (attempt.id.epoch, Some(attempt.into()), Stage::Moment(Sorting::default()));
+                    } else {
+                        self.stage = Stage::Nodes(Cut::new(self.cut, router, now_ms));
+                    }
+                }
+                (Stage::Moment(sorting), Manage::Create { life_ms, .. }) => {
+                    let attempt = self.attempt.as_mut().expect("it is at that stage");
+                    let late = is_late.then_some(Err(Lost::Unarmed));
+                    match late.or_else(|| attempt.advance(router, now_ms)) {
+                        None if attempt.is_pausing() => return Next::Wait,
+                        None => {
+                            sorting.take_piece(router, now_ms);
+                            return Next::Wait;
+                        }
+                        Some(Ok(())) => {
+                            self.id = attempt.id.snapshot;
+                            self.stage = Stage::Sorting(Phase::Keep { life_ms }, std::mem::take(sorting));
+                        }
+                        Some(Err(lost)) => self.lose(lost, router, now_ms),
+                    }
+                }
+                (Stage::Proved(spans), _) => {
+                    let attempt = self.attempt.as_mut().expect("it is at that stage");
+                    let Some(is_made) = attempt.confirm(router, now_ms).or(is_late.then_some(false)) else {
+                        return Next::Wait;
+                    };
+                    if is_made {
+                        attempt.log("made a snapshot", router, now_ms);
+                        let spans = std::mem::take(spans);
+                        (self.stage, self.attempt) = (Stage::Idle, None);
+                        return self.answer(Managed::Created(self.id, spans));
+                    }
+                    attempt.log("too few nodes stayed armed for a snapshot", router, now_ms);
+                    (self.stage, self.refusal) = (Stage::Failed, Some(Refusal::Interrupted));
+                    self.has_paused = true;
                 }
                 (Stage::Nodes(cut), Manage::Create { life_ms, .. }) => {
                     match cut.advance(router, (has_time, is_last_attempt), now_ms) {
@@ -140,19 +220,21 @@ impl Operation {
                             self.ask(Phase::Keep { life_ms });
                         }
                         Some(Ended::Spoiled(id)) => {
-                            cut::forget(self.attempt, router);
+                            self.forget(router, now_ms);
                             (self.id, self.stage, self.refusal) =
                                 (id, Stage::Failed, Some(Refusal::Interrupted));
                         }
                         Some(ended @ (Ended::TooSoon | Ended::Lapsed)) => {
-                            cut::forget(self.attempt, router);
+                            self.forget(router, now_ms);
                             let refusal =
                                 if ended == Ended::TooSoon { Refusal::TooSoon } else { Refusal::Interrupted };
                             (self.stage, self.refusal) = (Stage::Idle, Some(refusal));
                         }
                     }
                 }
-                (Stage::Nodes(_), _) => unreachable!("only a new snapshot has a moment to fix"),
+                (Stage::Moment(_) | Stage::Nodes(_), _) => {
+                    unreachable!("only a new snapshot has a moment to fix")
+                }
                 (Stage::Sorting(phase, sorting), _) => {
                     let Some(groups) = sorting.advance(router, now_ms) else { return Next::Wait };
                     self.stage = Stage::Ranges(Round::new(*phase, groups.iter().map(Vec::len).sum()));
@@ -205,6 +287,33 @@ impl Operation {
         }
     }
 
+    fn forget(&mut self, router: &mut Router, now_ms: Millis) {
+        match &mut self.attempt {
+            Some(attempt) => attempt.end(router, now_ms),
+            None => cut::forget(self.cut, router),
+        }
+    }
+
+    /// No range can have opened anything.
+    fn lose(&mut self, lost: Lost, router: &mut Router, now_ms: Millis) {
+        let end = match lost {
+            Lost::Behind(epoch) => {
+                // Two drivers that overtake each other must not do so again.
+                (self.epoch, self.rested_ms) = (epoch, now_ms + self.cut.0 as Millis % OVERTAKEN_MS);
+                "another snapshot has overtaken this one"
+            }
+            Lost::Unarmed => "too few nodes were armed for a snapshot",
+            Lost::Unpaused(waited_ms) => {
+                (self.rested_ms, self.has_paused) = (now_ms + REST_PER_PAUSE * waited_ms, true);
+                "routers paused too late for a snapshot"
+            }
+        };
+        self.attempt.iter().for_each(|it| it.log(end, router, now_ms));
+        self.forget(router, now_ms);
+        let refusal = self.attempt.as_ref().filter(|_| lost == Lost::Unarmed).map(|it| it.refusal(router));
+        (self.stage, self.refusal) = (Stage::Idle, refusal.or(Some(Refusal::Interrupted)));
+    }
+
     fn ask(&mut self, phase: Phase) {
         self.stage = Stage::Sorting(phase, Sorting::default());
     }
@@ -225,17 +334,26 @@ impl Operation {
         let Stage::Ranges(round) = std::mem::replace(&mut self.stage, Stage::Idle) else { return None };
         match (self.manage, round.phase) {
             (Manage::Create { .. }, Phase::Keep { .. }) => {
-                cut::forget(self.attempt, router);
                 // Nodes keep their reads in order with an attempt only for so long.
                 let has_lapsed = now_ms >= self.attempted_ms + UNKEPT_LIFE_MS + extra_ms(router);
                 self.refusal = round.shortfall().or(has_lapsed.then_some(Refusal::Interrupted));
                 if self.refusal.is_some() || self.is_answered {
                     let (answered, lacking) = (round.spans.len(), round.spans.len() - round.holding);
                     tracing::info!(snapshot = %self.id, answered, lacking, "ranges did not keep a snapshot");
-                    self.stage = Stage::Failed;
+                    self.attempt
+                        .iter()
+                        .for_each(|it| it.log("ranges did not prove a snapshot", router, now_ms));
+                    self.forget(router, now_ms);
+                    (self.stage, self.has_paused) = (Stage::Failed, true);
                     return None;
                 }
-                Some(Managed::Created(self.id, if self.id.is_backups() { round.spans } else { Vec::new() }))
+                let spans = if self.id.is_backups() { round.spans } else { Vec::new() };
+                if self.attempt.is_some() {
+                    self.stage = Stage::Proved(spans);
+                    return None;
+                }
+                self.forget(router, now_ms);
+                Some(Managed::Created(self.id, spans))
             }
             (Manage::Create { .. }, _) => {
                 self.drop_lost();

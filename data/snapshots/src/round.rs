@@ -66,7 +66,7 @@ impl Round {
             let (known, ranges) = self.open.entry(listed.id).or_insert((listed, 0));
             (known.age_ms, known.left_ms) =
                 (known.age_ms.max(listed.age_ms), known.left_ms.min(listed.left_ms));
-            *ranges += 1;
+            *ranges += usize::from(listed.is_whole);
         }
         let rest = end.clone().map(|start| Span { start, end: span.end.clone() });
         self.spans.push(span.intersection(&Span { start: Bytes::new(), end }));
@@ -80,7 +80,7 @@ impl Round {
 
     /// Whether a range has said that it lacks the snapshot which this round is to keep.
     pub fn is_lost(&self) -> bool {
-        matches!(self.phase, Phase::Keep { .. }) && self.holding < self.spans.len()
+        self.phase.keeps() && self.holding < self.spans.len()
     }
 
     /// Once none is awaited: the silent ranges, when it is time to ask them again.

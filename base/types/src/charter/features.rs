@@ -42,6 +42,9 @@ pub enum Feature {
     /// Routers reach cells through the routers that have addresses.
     Forwarders,
 
+    /// Snapshots are made by [attempts](crate::attempt) that pause routers and no node.
+    SnapshotEpochs,
+
     /// A merge draws a new window whenever the upper range can pay for one.
     MergesDraw,
 

@@ -5,8 +5,10 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::Packed;
+use super::attempts::{Terms, ToDriver, ToNode, ToSession};
 use super::raft::{Index, Term};
 use super::write::WriteRequest;
+use crate::attempt::Attempt;
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
 use crate::dispute::{Disclosure, Inquiry};
@@ -50,6 +52,9 @@ pub enum ClientMessage {
         id: u64,
         disclosure: Box<Disclosure>,
     },
+    AttemptToNode(Box<(Attempt, ToNode)>),
+    AttemptToDriver(Box<(Attempt, ToDriver)>),
+    AttemptToSession(Box<(Attempt, ToSession)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -270,6 +275,8 @@ pub enum Outcome {
     Fenced,
     /// This is no outcome. It comes just before that of an attempt which has taken the leader a millisecond or more.
     Spent(AtNode),
+    /// The node is armed for this attempt at a snapshot, and the request lacks its marking.
+    Unmarked(Box<(Attempt, Terms)>),
 }
 
 /// A write's stamp, and its leader's pulse if that is of a later beat.

@@ -1,5 +1,6 @@
 //! Every message between processes. No type here is recursive, so decoding needs no depth limit.
 
+pub mod attempts;
 pub mod chain;
 pub mod client;
 mod compressed;

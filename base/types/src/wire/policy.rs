@@ -198,6 +198,9 @@ kinds! {
     Forward::Echo:        &[Router]   => &[Router],   SMALL;
 
     Health::Waits:        CLIENTS     => APPROVER,    SMALL;
+    Client::AttemptToNode: CLIENTS    => NODE,        MEDIUM;
+    Client::AttemptToDriver: NODE     => CLIENTS,     LONG;
+    Client::AttemptToSession: NODE    => CLIENTS,     SMALL;
 }
 
 impl MessageKind {

@@ -133,11 +133,18 @@ pub enum Job {
     OpenBy(Box<crate::moment::Proof>),
     /// Deletes every `ONCE` id that is older than both the life that it states and what the permit covers.
     EndIds(Box<Permit>),
+    /// Opens a snapshot whose moment has passed. It holds only once its driver has [proved](crate::snapshot::Phase::Prove) it.
+    OpenAt(Box<crate::attempt::Opening>),
 }
 
 impl Job {
     pub fn is_repeat(&self) -> bool {
         matches!(self, Self::Repeat | Self::RepeatAt(_))
+    }
+
+    #[inline]
+    pub fn declines_snapshot(&self) -> bool {
+        matches!(self, Self::OpenAt(opening) if opening.after.is_none())
     }
 
     pub fn command(&self) -> Option<&Command> {
@@ -240,7 +247,7 @@ pub struct Summary {
     /// The hash of the log through `applied`.
     pub chain: Hash,
     pub marks: Marks,
-    /// The hash of the log through the last applied entry that [changed the data](crate::moment).
+    /// The hash of the log through the last applied entry that changed the data, as a [`LastChange`](crate::attempt::LastChange) notes it.
     pub changed: Hash,
     /// The transactions across tags that it will never decide.
     pub resolved: Resolved,

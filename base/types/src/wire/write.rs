@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MAX_REQUEST_MEMORY_BYTES;
 use super::replica::Meaning;
+use crate::attempt::Marking;
 use crate::codec::{self, Append, DecodeError};
 use crate::command::Command;
 use crate::feed::{Beat, Stamp};
@@ -33,11 +34,15 @@ pub struct Sealed<C = Command> {
     /// The highest that its router knew. It follows the rest, and entries of earlier releases have none.
     #[serde(skip)]
     pub stamp: Option<Stamp>,
+    /// It follows the stamp, while a snapshot is being made.
+    #[serde(skip)]
+    pub marking: Option<Marking>,
 }
 
 impl<C> Sealed<C> {
     pub fn new(Ticket { session, number, floor }: Ticket, former: Option<(u64, u64)>, command: C) -> Self {
-        Self { session, number, above_floor: number.wrapping_sub(floor), former, command, stamp: None }
+        let above_floor = number.wrapping_sub(floor);
+        Self { session, number, above_floor, former, command, stamp: None, marking: None }
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -78,7 +83,12 @@ impl<B: AsRef<[u8]>> SealedWrite<B> {
             return Err(DecodeError::Swollen);
         }
         let (sealed, rest) = codec::decode_first(self.bytes.as_ref(), MAX_REQUEST_MEMORY_BYTES)?;
-        Ok(Sealed { stamp: if rest.is_empty() { None } else { Some(codec::decode(rest)?) }, ..sealed })
+        if rest.is_empty() {
+            return Ok(sealed);
+        }
+        let (stamp, rest) = codec::decode_first(rest, 0)?;
+        let marking = if rest.is_empty() { None } else { Some(codec::decode(rest)?) };
+        Ok(Sealed { stamp: Some(stamp), marking, ..sealed })
     }
 }
 

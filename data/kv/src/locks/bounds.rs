@@ -8,6 +8,7 @@ use countersign_types::{Bytes, codec};
 
 use super::wants::tag_of;
 use crate::limits::{check_key, check_total};
+use crate::snapshot::late;
 use crate::{MAX_STORED_KEY_BYTES, check_op, item_bytes, op_bytes, value_bytes};
 
 /// The most tags that one transaction may name. Each takes two entries, and all wait for the slowest.
@@ -50,7 +51,7 @@ pub(crate) fn step_keys(step: &TagStep) -> usize {
         Ask::Decide(decide) => keys(decide),
         // Each has an outcome to store.
         Ask::DecideEach(each) => each.iter().map(|decide| keys(decide) + 1).sum(),
-        Ask::Finish(Finish { changes, .. }) => changes.len().max(1),
+        Ask::Finish(Finish { changes, .. }) => late::split(changes).0.len().max(1),
         Ask::Find { .. } | Ask::Resolve(_) => 1,
         Ask::Forget(names) => names.len(),
     }
@@ -102,7 +103,7 @@ pub(crate) fn check(step @ TagStep { tag, ask }: &TagStep) -> Result<(), String>
         }
         Ask::Finish(Finish { home, changes, .. }) => {
             check_key(home)?;
-            are_rows(changes.iter().map(|it| (it.space, &it.key)), is_own)
+            are_rows(late::split(changes).0.iter().map(|it| (it.space, &it.key)), is_own)
         }
         Ask::Find { home, .. } => check_key(home).is_ok(),
         Ask::Resolve(_) | Ask::Forget(_) => true,

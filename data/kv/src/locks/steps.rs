@@ -17,22 +17,30 @@ use crate::draft::Draft;
 use crate::execute::adjust;
 use crate::limits::{MAX_COMMAND_BYTES, MAX_REPLY_BYTES};
 use crate::once::{self, Kept};
+use crate::snapshot::late::{self, Late};
 use crate::{Clock, execute_all, parse_integer};
 
 pub(crate) fn run(
     TagStep { tag, ask }: &TagStep,
+    bounds: &Span,
     clock: Clock,
     source: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Told, DiskError> {
+    let (mut epoch, mut late) = (None, None);
+    match ask {
+        Ask::Decide(_) | Ask::DecideEach(_) => epoch = late::epoch_row(bounds, source)?,
+        Ask::Finish(step) => late = Late::of(&step.changes, bounds, source)?,
+        _ => {}
+    }
     if let Ask::Decide(step) = ask {
-        return decide(tag, step, clock, source, effects);
+        return decide((tag, &epoch), step, clock, source, effects);
     }
     let (mut draft, mut ruled) = (Draft::new(source, effects), Vec::new());
     let told = match ask {
-        Ask::DecideEach(each) => decide_each(tag, each, clock, &mut draft)?,
+        Ask::DecideEach(each) => decide_each((tag, &epoch), each, clock, &mut draft)?,
         Ask::Lock(step) => lock(tag, step, clock, &mut draft)?,
-        Ask::Finish(step) => finish(tag, step, clock, &mut draft, &mut ruled)?,
+        Ask::Finish(step) => finish(tag, step, clock, &mut draft, (&mut ruled, &mut late))?,
         Ask::Find { name, home } if home == tag => {
             Told::Found(draft.get(Space::Locks, &outcome_key(home, *name))?.is_some())
         }
@@ -49,6 +57,9 @@ pub(crate) fn run(
         return Ok(Told::Refused(fault));
     }
     super::rulings::record_freed(ruled, effects, source)?;
+    if let Some(late) = late.filter(|_| !effects.is_empty()) {
+        late.join(effects, source)?;
+    }
     Ok(told)
 }
 
@@ -140,7 +151,7 @@ fn lock(
 /// Runs the command undivided, so it keeps its meaning and its errors. A shared `ADD` runs on the balance that its lock
 /// saw, on which it is sure to pass.
 fn decide(
-    home: &[u8],
+    (home, epoch): (&[u8], &Option<Effect>),
     Decide { name, ops, given, only_repeats, .. }: &Decide,
     clock: Clock,
     own: &mut dyn Rows,
@@ -153,9 +164,11 @@ fn decide(
         effects.clear();
         return Ok(Told::NoRepeat);
     }
-    let elsewhere = Vec::from_iter(effects.extract_if(.., |it| *tag_of(it.space, &it.key) != *home));
+    let mut elsewhere = Vec::from_iter(effects.extract_if(.., |it| *tag_of(it.space, &it.key) != *home));
     // Each tag's share must fit in a `Finish`, beside the names of that tag and of the home.
     let tags_bytes = elsewhere.iter().map(|it| crate::item_bytes(&tag_of(it.space, &it.key))).sum::<usize>();
+    let epoch = epoch.as_ref().filter(|_| !elsewhere.is_empty());
+    elsewhere.extend(epoch.cloned());
     if rows_bytes(&elsewhere) + tags_bytes + crate::item_bytes(home) > MAX_COMMAND_BYTES.min(MAX_REPLY_BYTES)
     {
         effects.clear();
@@ -166,20 +179,23 @@ fn decide(
         let key = outcome_key(home, *name)[..].into();
         effects.push(Effect { space: Space::Locks, key, value: Some(stored(&elsewhere)) });
     }
-    let read = Vec::from_iter(rows.read.into_iter().map(|((space, key), value)| Effect {
-        space,
-        key,
-        value: Some(value),
-    }));
+    let read = rows.read.into_iter().map(|((space, key), value)| Effect { space, key, value: Some(value) });
+    let read = Vec::from_iter(read.chain(epoch.cloned()));
     Ok(Told::Decided { values, read: (rows_bytes(&read) <= REMEMBERED_ROWS_BYTES).then_some(read) })
 }
 
-fn decide_each(home: &Bytes, each: &[Decide], clock: Clock, draft: &mut Draft) -> Result<Told, DiskError> {
+fn decide_each(
+    (home, epoch): (&Bytes, &Option<Effect>),
+    each: &[Decide],
+    clock: Clock,
+    draft: &mut Draft,
+) -> Result<Told, DiskError> {
     let (mut replies, mut reply_bytes, mut effects) = (Vec::with_capacity(each.len()), 0, Vec::new());
     for step in each {
         let is_stopped = stops_decision(home, step, draft)?.is_some();
         let taped = draft.tape().map_or(0, |tape| tape.bytes().len());
-        let told = if is_stopped { Told::Apart } else { decide(home, step, clock, draft, &mut effects)? };
+        let told =
+            if is_stopped { Told::Apart } else { decide((home, epoch), step, clock, draft, &mut effects)? };
         draft.tape().filter(|_| effects.is_empty()).into_iter().for_each(|tape| tape.rewind(taped));
         effects.drain(..).for_each(|Effect { space, key, value }| draft.put(space, key, value));
         reply_bytes += told_bytes(&told);
@@ -201,14 +217,18 @@ pub fn shares(home: &[u8], ops: &[Op], mut rows: Vec<Effect>) -> Vec<Share> {
         (Clock { now_ms: 0, once_ms: 0, slack_ms: 0, marks_steps: false, packs_locks: false }, Vec::new());
     execute_all(ops, clock, &mut Given(&rows), &mut changes).expect("the rows are in memory");
     changes.retain(|it| *tag_of(it.space, &it.key) != *home);
+    changes.extend(rows.pop_if(|it| late::is_epoch(it)));
     by_tag(changes)
 }
 
-fn by_tag(changes: Vec<Effect>) -> Vec<Share> {
+/// Each share ends with the home's epoch, if the `changes` do.
+fn by_tag(mut changes: Vec<Effect>) -> Vec<Share> {
+    let epoch = changes.pop_if(|it| late::is_epoch(it));
     let mut tags = BTreeMap::<Bytes, Vec<Effect>>::new();
     for change in changes {
         tags.entry(tag_of(change.space, &change.key)[..].into()).or_default().push(change);
     }
+    tags.values_mut().for_each(|changes| changes.extend(epoch.clone()));
     tags.into_iter().map(|(tag, changes)| Share { tag, changes }).collect()
 }
 
@@ -303,7 +323,7 @@ fn finish(
     Finish { name, home, changes }: &Finish,
     clock: Clock,
     draft: &mut Draft,
-    ruled: &mut Vec<(Space, Bytes)>,
+    (ruled, late): (&mut Vec<(Space, Bytes)>, &mut Option<Late>),
 ) -> Result<Told, DiskError> {
     let Some((Holder { locks, balances, .. }, packed)) = holder(tag, *name, home, draft)? else {
         return Ok(Told::Done);
@@ -322,7 +342,9 @@ fn finish(
             (Mode::Read, _) | (_, None) => {}
             // Others may have changed the balance since the home saw it. The lock has made sure that this passes.
             (Mode::Add { .. }, Some(value)) => {
-                _ = adjust(&key, balance(value.as_ref()).wrapping_sub(given), None, draft)?
+                let delta = balance(value.as_ref()).wrapping_sub(given);
+                late.iter_mut().for_each(|late| late.note_addition(&key, delta));
+                _ = adjust(&key, delta, None, draft)?
             }
             // The home's clock means nothing here.
             (Mode::Write, Some(value)) if space == Space::Once => {

@@ -7,8 +7,10 @@
 //!
 //! - `list` is the row that says what is open.
 //! - `versions` says where old values are kept.
+//! - `late` puts a transaction's last steps into the snapshots that hold its commit.
 //! - `view` lays them over the present, for reading.
 
+pub mod late;
 mod list;
 pub(crate) mod versions;
 mod view;
@@ -17,7 +19,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 
 pub(crate) use list::step;
-pub use list::{List, list_key, open};
+pub use list::{List, list_key, open, open_at};
 pub use versions::epoch_of;
 pub(crate) use versions::version_of;
 pub(crate) use view::View;

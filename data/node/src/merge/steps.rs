@@ -150,5 +150,6 @@ pub fn keeps_snapshots(copy: &State, store: &mut dyn Store, env: &Env) -> Result
         env.chain.ledger().lineage().as_of(warrant.header.charter).rules >= RulesVersion::V4
     };
     let keeps_ids = own.backed_up_at().is_none() || env.chain.warrant(copy.range()).is_some_and(is_new);
-    Ok(keeps_ids && own.is_like(&List::load(&other, store)?))
+    // A merge is an unmarked change.
+    Ok(keeps_ids && !copy.awaits_opening(env) && own.is_like(&List::load(&other, store)?))
 }

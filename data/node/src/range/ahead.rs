@@ -12,6 +12,7 @@ use std::sync::Arc;
 use countersign_kv::bulk::Bulk;
 use countersign_kv::locks::rows::{lock_key, packed_key};
 use countersign_raft::{Index, Position, Term};
+use countersign_types::attempt::Marking;
 use countersign_types::clock::Elapsed;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit, is_dated_before};
@@ -90,6 +91,11 @@ impl Outcome {
         }
     }
 
+    #[inline]
+    pub fn marking(&self) -> Option<Marking> {
+        if let Self::Write(_, fed) = self { fed.marking } else { None }
+    }
+
     /// A copy does this twice: to its newest marks as it works the entry out, and to its summary's as it applies it.
     #[inline]
     pub fn change_marks(&self, marks: &mut Marks) {
@@ -138,8 +144,10 @@ pub struct Ahead {
     pub changed_at: Index,
     /// None has since the node's last [hold](crate::cuts).
     pub is_still: bool,
-    /// The snapshots that entries have lately opened, oldest first.
+    /// The snapshots that entries have lately opened or declined, oldest first.
     pub opened: Vec<(countersign_types::snapshot::SnapshotId, Index)>,
+    /// The last `Finish` that changes what a snapshot holds.
+    pub late_at: Index,
     /// Nothing more is worked out until this entry is applied. A tick, an entry about a dispute, and one that closes or
     /// opens keys have their effects only then.
     pub barrier: Index,
@@ -273,6 +281,13 @@ impl Ahead {
         }
     }
 
+    /// The last of these entries that changes the data, and lacks this marking.
+    pub fn last_unmarked(&self, marking: Marking) -> Option<Index> {
+        let is_such = |it: &Outcome| it.is_change() && it.marking() != Some(marking);
+        let later = self.outcomes.iter().rev().position(|(_, outcome)| is_such(outcome))?;
+        Some(self.through.index - later as Index)
+    }
+
     /// Notes that the last entry also deletes a span.
     pub fn push_purge(&mut self, span: Span) {
         (self.changed_at, self.is_still) = (self.through.index, false);
@@ -328,8 +343,11 @@ impl Ahead {
         if outcome.is_change() {
             (self.changed_at, self.is_still) = (index, false);
         }
-        if let Outcome::Write(_, fed) = &outcome {
+        if let Outcome::Write(written, fed) = &outcome {
             self.stamp = self.stamp.max(fed.stamp);
+            if countersign_kv::snapshot::late::is_late(&written.effects) {
+                self.late_at = index;
+            }
         }
         if let Outcome::EndIds(before_ms) = outcome {
             self.cutoffs.push((index, before_ms));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index};
+use countersign_types::attempt::{LastChange, Marking};
 use countersign_types::clock::Elapsed;
 use countersign_types::command::{Effect, Reply};
 use countersign_types::disk::{DiskError, Space, Store};
@@ -73,14 +74,15 @@ impl State {
             self.ahead.pop_meaning(position.index).into_iter().for_each(|it| summary.raise_meaning(it));
             outcome.change_marks(&mut summary.marks);
             if outcome.is_change() {
-                summary.changed = summary.chain;
+                LastChange::note(&mut summary.changed, summary.chain, outcome.marking());
             }
             match outcome {
                 Outcome::Nothing | Outcome::Watch(_) => {}
                 Outcome::Write(written, fed) => {
+                    let marking = fed.marking;
                     changes::note_plain_set(&written, &fed, store, env);
                     changes::note(fed, summary, store, env);
-                    if let applied @ Some(_) = self.apply_write(written, store, env, out) {
+                    if let applied @ Some(_) = self.apply_write((written, marking), store, env, out) {
                         return applied;
                     }
                 }
@@ -111,7 +113,7 @@ impl State {
     #[inline]
     fn apply_write(
         &mut self,
-        Written { client, clock_ms, effects }: Written,
+        (Written { client, clock_ms, effects }, marking): (Written, Option<Marking>),
         store: &mut dyn Store,
         env: &Env,
         out: &mut Actions,
@@ -120,13 +122,13 @@ impl State {
         changes::store(Change::Write { effects: &effects, purged: purged.as_ref() }, summary, store);
         if let Some(span) = &purged {
             changes::note(
-                Fed { stamp: summary.stamp, records: Some(stamps::purge(span)), may_change: true },
+                Fed { stamp: summary.stamp, records: Some(stamps::purge(span)), may_change: true, marking },
                 summary,
                 store,
                 env,
             );
             summary.marks.note_purge(span);
-            summary.changed = summary.chain;
+            LastChange::note(&mut summary.changed, summary.chain, marking);
         }
         let bytes = stored_bytes(&effects);
         env.budgets.charge(Class::Apply, kv::bulk::row_count(&effects) * WRITE_WORK + bytes_work(bytes));
@@ -136,6 +138,12 @@ impl State {
         self.has_deleted |=
             purged.is_some() || effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
         if let Some((_, reply @ Reply::Across(_))) = &client {
+            if kv::snapshot::late::is_late(&effects) {
+                match kv::snapshot::late::correct(&effects, store) {
+                    Ok(rows) => env.budgets.charge(Class::Apply, rows * WRITE_WORK),
+                    Err(error) => return Some(Applied::Failed(error)),
+                }
+            }
             let counts_deletes = summary.meaning > kv::FIRST_MEANING;
             summary.has_transacted |=
                 effects.iter().any(|it| it.space == Space::Data && (counts_deletes || it.value.is_some()));

@@ -2,6 +2,7 @@
 
 use countersign_kv as kv;
 use countersign_raft::Index;
+use countersign_types::attempt::Marking;
 use countersign_types::command::{Command, Reply};
 use countersign_types::sessions::Ticket;
 use countersign_types::spent::{AtNode, Phase, Stopwatch};
@@ -26,6 +27,7 @@ pub struct Call {
     pub sealed: Option<SealedWrite>,
     pub former: Option<(u64, u64)>,
     pub stamp: Option<countersign_types::feed::Stamp>,
+    pub marking: Option<Marking>,
     /// For a write: its key may only read.
     pub is_readers: bool,
     pub class: Class,
@@ -74,6 +76,7 @@ impl Call {
             sealed: None,
             former: None,
             stamp: None,
+            marking: None,
             is_readers: false,
             class,
             is_counted: false,

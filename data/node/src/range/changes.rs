@@ -1,6 +1,8 @@
 //! The one way by which a range's log changes its rows. A copy passes each change through [`store`] in the order of
 //! the log, while its summary's `applied` is the position of the entry that makes the change.
 //!
+//! A late `Finish` then also [corrects](kv::snapshot::late::correct) old values.
+//!
 //! A node that restarts passes the changes since its last checkpoint again. A copy that takes an image, or is rebuilt,
 //! gets rows that never come this way: see [`inherit`](super::inherit).
 

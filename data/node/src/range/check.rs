@@ -161,8 +161,12 @@ impl Checker {
                     let reply = stated.as_ref().and_then(|it| it.client.as_ref()).map(|(_, reply)| reply);
                     deleted = purge::deleted(&work.job, &copy.raft.members().as_of(index).span, reply);
                     let nothing = || Written { client: None, clock_ms: 0, effects: Vec::new() };
-                    let fed =
-                        Fed { stamp: meaning.limit(copy.next_stamp(work.stamp)), records: None, may_change };
+                    let fed = Fed {
+                        stamp: meaning.limit(copy.next_stamp(work.stamp)),
+                        records: None,
+                        may_change,
+                        marking: work.marking,
+                    };
                     let written = stated.or(work.stamp.map(|_| nothing()));
                     written.map_or(Outcome::Nothing, |written| outcome(&work.job, written, fed))
                 }
@@ -215,13 +219,14 @@ impl Checker {
                         break;
                     };
                     let records = match work.job {
-                        Job::Open(_) => stamps::opening(&effects, bounds),
+                        Job::Open(_) | Job::OpenAt(_) => stamps::opening(&effects, bounds),
                         _ => stamps::filled(records, &effects),
                     };
                     let fed = Fed {
                         stamp: meaning.limit(copy.next_stamp(work.stamp)),
                         records,
                         may_change: work.may_change(),
+                        marking: work.marking,
                     };
                     let own = work.claim_of(reply.as_ref(), &effects);
                     if own != work.claim {
@@ -238,9 +243,11 @@ impl Checker {
                     } else if let Some(reply) =
                         reply.as_ref().filter(|_| is_awaited && entry.term == copy.raft.term())
                     {
-                        self.confirmations.extend(
-                            seals::confirmation(work, reply, env).map(|tag| spell_confirmation(index, tag)),
-                        );
+                        let tag = seals::confirmation(work, reply, env).filter(|_| match &work.job {
+                            Job::Read(read, _, ticket) => copy.may_confirm((read, ticket.floor), index, env),
+                            _ => true,
+                        });
+                        self.confirmations.extend(tag.map(|tag| spell_confirmation(index, tag)));
                         if (work.ticket.is_some() || work.readers_ticket.is_some())
                             && env.local.beats.pulse.is_some()
                         {
@@ -441,6 +448,10 @@ pub fn work_out(
         }
         Job::Open(id) => {
             *effects = kv::snapshot::open(*id, bounds, clock, newest)?;
+            None
+        }
+        Job::OpenAt(opening) => {
+            *effects = opening::effects(opening, (bounds, clock), newest)?;
             None
         }
         Job::Sweep => {

@@ -1,25 +1,29 @@
-//! A leader opens the snapshots whose moments have passed, just before the next entry that could change its range.
+//! A leader opens the snapshots whose [moments](countersign_types::attempt) have passed, just before its next entry.
 //!
-//! A driver has every node hold, waits for their replies, and then has those that replied resume. The snapshot's
-//! moment is the instant between. It can be opened only with what the resume brings, and only while the range's last
-//! change is one that some node named at its hold. Every copy [checks both](countersign_types::moment). So every write
-//! before the opening entry was sent before the moment, and every write after it is acknowledged after the moment.
-//! That is so whichever copy led at the time, and no clock takes part.
+//! Each copy notes its own last unmarked change in the opening, and the driver proves later that some node had listed it. So
+//! every write before the opening was sent before the moment, and every write after it is acknowledged after the moment. That is
+//! so whichever copy led at the time, and no clock takes part.
 //!
-//! A snapshot may thus hold a write that has not committed at its moment, and no later read may lack that write. Only the
-//! leader knows of such writes, and it may lie. So from its node's hold a copy answers no read outside the log, until the
-//! opening entry has passed. The reads are logged meanwhile, behind all that the snapshot holds.
+//! A snapshot may thus hold a write that has not committed at its moment, and no later read may lack that write. Only the leader
+//! knows of such writes, and it may lie. So no copy on an armed node vouches for an unmarked read until the opening has passed.
+//!
+//! UNTIL-SIGNED: a driver has every node [hold](crate::cuts) and resume instead. A snapshot can then be opened only with what the
+//! resume brings, and only while the range's last change is one that a node [named](countersign_types::moment) at its hold.
 
 use countersign_kv::snapshot::List;
-use countersign_kv::{self as kv};
+use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
-use countersign_types::disk::{DiskError, Space, Store};
+use countersign_types::attempt::{Attempt, LastChange, Marking, Opening};
+use countersign_types::command::{Command, Effect};
+use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::moment::{Digest, Proof};
 use countersign_types::snapshot::{MAX_OPEN, SnapshotId};
+use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Cursor, Job, Meaning, Summary};
-use countersign_types::{Millis, RulesVersion};
+use countersign_types::{Millis, RangeId, RulesVersion, Span};
 
 use super::ahead::{Ahead, Newest};
+use super::call::Call;
 use super::payload::{Payload, Work};
 use super::state::State;
 use super::writes::Writes;
@@ -57,13 +61,61 @@ impl Ahead {
     /// For an entry that has been [named](name).
     #[inline]
     pub fn note_if_opening(&mut self, payload: &Payload, index: Index, env: &Env) {
-        if let Payload::Work(Work { job: Job::Open(id), .. }) = payload {
-            self.note_opened(*id, index, env);
+        match payload {
+            Payload::Work(Work { job: Job::Open(id), .. }) => self.note_opened(*id, index, env),
+            Payload::Work(Work { job: Job::OpenAt(opening), .. }) => {
+                self.note_opened(opening.moment.attempt().snapshot, index, env)
+            }
+            _ => {}
         }
     }
 }
 
 impl State {
+    /// Whether an entry through this one has opened the attempt's snapshot, or has made sure that none will.
+    #[inline]
+    fn has_entered(&self, attempt: Attempt, through: Index) -> bool {
+        self.summary.keeping >= Some(attempt.epoch)
+            || self.ahead.opened.iter().any(|&(id, index)| id == attempt.snapshot && index <= through)
+    }
+
+    /// Whether an unmarked change would now spoil an attempt.
+    pub fn awaits_opening(&self, env: &Env) -> bool {
+        env.local.attempts.armed().any(|(attempt, ..)| !self.has_entered(attempt, Index::MAX))
+    }
+
+    #[inline]
+    fn is_in_order(&self, challenge: u64, through: impl Fn() -> Index, env: &Env) -> bool {
+        let mut armed = env.local.attempts.armed();
+        armed.all(|(attempt, marking, _)| self.has_entered(attempt, through()) || marking.is_in(challenge))
+    }
+
+    /// Whether a read of the present with this challenge may be answered outside the log.
+    #[inline]
+    pub fn may_show(&self, challenge: u64, env: &Env) -> bool {
+        self.is_in_order(challenge, || owed::passed(self), env)
+    }
+
+    /// The same for any read. A late `Finish` changes a snapshot only as it is applied.
+    #[inline]
+    pub fn may_answer(&self, read: &Command, challenge: u64, env: &Env) -> bool {
+        match read {
+            Command::At(_) => self.ahead.late_at <= self.applied(),
+            _ => self.may_show(challenge, env),
+        }
+    }
+
+    /// For the read that is logged at `index`.
+    pub fn may_confirm(&self, (read, challenge): (&Command, u64), index: Index, env: &Env) -> bool {
+        matches!(read, Command::At(_)) || self.is_in_order(challenge, || index, env)
+    }
+
+    /// Among the entries that it has worked out.
+    fn last_unmarked(&self, marking: Marking) -> LastChange {
+        let unapplied = self.ahead.last_unmarked(marking).and_then(|index| self.raft.log().hash_at(index));
+        unapplied.map_or_else(|| LastChange::without(marking, self.summary.changed), LastChange::from)
+    }
+
     /// Whether it [owes](owed) or has applied every write that a snapshot under way can hold.
     #[inline]
     pub fn knows_snapshots(&self, env: &Env) -> bool {
@@ -77,6 +129,38 @@ impl State {
         let unapplied = Some(self.ahead.changed_at).filter(|&index| index > self.applied());
         unapplied.and_then(|index| self.raft.log().hash_at(index)).unwrap_or(self.summary.changed).into()
     }
+}
+
+/// Called for every copy as its node is armed. Followers too, since one may be elected before the snapshot is open.
+/// `is_alone` says that no other snapshot is under way.
+pub fn list(copy: &mut State, marking: Marking, is_alone: bool) -> Option<(RangeId, LastChange)> {
+    if is_alone {
+        copy.ahead.opened.clear();
+    }
+    copy.ahead.is_still |= copy.is_whole();
+    copy.is_whole().then(|| (copy.range(), copy.last_unmarked(marking)))
+}
+
+/// What a leader that has opened all that it can says to a request that would spoil an attempt, or that followers would not confirm.
+#[inline]
+pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
+    let is_unmarked = |marking: Marking| match &call.command {
+        Command::At(_) => false,
+        command if command.writes() => command.changes_data() && call.marking != Some(marking),
+        _ => !marking.is_in(call.ticket.floor),
+    };
+    let mut armed = env.local.attempts.armed();
+    let (attempt, _, terms) = armed.find(|it| !copy.has_entered(it.0, Index::MAX) && is_unmarked(it.1))?;
+    Some(Outcome::Unmarked((attempt, terms).into()))
+}
+
+pub fn effects(
+    opening: &Opening,
+    range: (&Span, Clock),
+    rows: &mut dyn Rows,
+) -> Result<Vec<Effect>, DiskError> {
+    let open = |after| kv::snapshot::open_at(opening.moment.attempt(), after, range, rows);
+    opening.after.map_or(Ok(Vec::new()), open)
 }
 
 /// Called for every copy at a hold, and returns its last change. Followers too, since one may be elected before the
@@ -107,7 +191,7 @@ fn is_in_dispute(copy: &State) -> bool {
     })
 }
 
-/// For the entry that a copy is about to work out: puts the snapshot's id in the place of its proof.
+/// For the entry that a copy is about to work out: puts in what the copy itself knows of the range's last change.
 #[inline]
 pub fn name(mut payload: Payload, copy: &State) -> Payload {
     if let Payload::Work(Work { job, .. }) = &mut payload
@@ -115,6 +199,9 @@ pub fn name(mut payload: Payload, copy: &State) -> Payload {
         && let Some(id) = opened_by(proof, copy)
     {
         *job = Job::Open(id);
+    } else if let Payload::Work(Work { job: Job::OpenAt(opening), .. }) = &mut payload {
+        let own = |_| copy.last_unmarked(opening.moment.attempt().marking());
+        opening.after = opening.after.filter(|_| !copy.has_closed_keys()).map(own);
     }
     payload
 }
@@ -127,8 +214,10 @@ pub struct Opener {
 }
 
 impl Opener {
-    pub fn is_due(&self, env: &Env) -> bool {
+    #[inline]
+    pub fn is_due(&self, copy: &State, env: &Env) -> bool {
         self.seen != env.local.cuts.last_event()
+            || env.local.attempts.moments().any(|(it, _)| !copy.has_entered(it, Index::MAX))
     }
 
     /// Whether it should open a snapshot at the resume, since the next leader could not: followers may not have [named](mark)
@@ -147,21 +236,45 @@ impl Opener {
         env: &Env,
         out: &mut Actions,
     ) -> Result<Result<(), Blocked>, DiskError> {
+        let quiet_ms = RENEWED_WITHIN_MS.0 + RENEWED_WITHIN_MS.1 * env.chain.map().range_count() as Millis;
+        let limits = (Class::Light, usize::MAX, may_wait);
+        for (attempt, moment) in env.local.attempts.moments() {
+            if copy.has_entered(attempt, Index::MAX) {
+                continue;
+            }
+            let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
+            let open = |newest: &mut Newest| {
+                let list = List::load(bounds, newest)?;
+                let is_fit = !is_in_dispute(copy)
+                    && !copy.has_closed_keys()
+                    && !list.would_end_running(attempt.snapshot, quiet_ms, clock);
+                env.local.attempts.note_epoch(list.epoch());
+                let opening =
+                    Opening { moment, after: is_fit.then(|| copy.last_unmarked(attempt.marking())) };
+                Ok((opening, effects(&opening, (bounds, clock), newest)?))
+            };
+            match evaluate::on_newest(&copy.ahead, store, limits, env, open)? {
+                Ok((opening, effects)) => {
+                    writes.log_upkeep(copy, Job::OpenAt(opening.into()), clock, effects, out)
+                }
+                Err(blocked) => return Ok(Err(blocked)),
+            }
+            copy.ahead.note_opened(attempt.snapshot, copy.ahead.through.index, env);
+        }
+        // UNTIL-SIGNED: the rest.
         for proof in env.local.cuts.proofs_after(self.seen, copy.last_change(), env.now()) {
             let Some(id) = opened_by(&proof, copy) else { continue };
             if copy.ahead.opened.iter().any(|(opened, _)| *opened == id) || is_in_dispute(copy) {
                 continue;
             }
             let (clock, bounds) = (clock::now(copy, env), &copy.latest().span);
-            let quiet_ms =
-                RENEWED_WITHIN_MS.0 + RENEWED_WITHIN_MS.1 * env.chain.map().range_count() as Millis;
             let open = |newest: &mut Newest| match List::load(bounds, newest)?
                 .would_end_running(id, quiet_ms, clock)
             {
                 true => Ok(Vec::new()),
                 false => kv::snapshot::open(id, bounds, clock, newest),
             };
-            match evaluate::on_newest(&copy.ahead, store, (Class::Light, usize::MAX, may_wait), env, open)? {
+            match evaluate::on_newest(&copy.ahead, store, limits, env, open)? {
                 Ok(effects) if effects.is_empty() => {}
                 Ok(effects) => {
                     writes.log_upkeep(copy, Job::OpenBy(proof.into()), clock, effects, out);

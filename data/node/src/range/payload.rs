@@ -1,6 +1,7 @@
 //! An entry as a copy reads it. Whichever release logged a job, it is [`Work`] from here on.
 
 use countersign_kv::{self as kv, Clock};
+use countersign_types::attempt::Marking;
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::command::{Command, Effect, Op, Reply, Value};
 use countersign_types::disk::Space;
@@ -38,6 +39,7 @@ pub struct Work {
     pub former: Option<(u64, u64)>,
     /// What its own stamp must follow. Only routers' writes and the openings of snapshots have one.
     pub stamp: Option<Stamp>,
+    pub marking: Option<Marking>,
     pub claim: Claim,
     /// The leader's whole result. Upkeep lists its rows so, and 0.3.0 logged every write with it, and with such a seal.
     pub stated: Option<Box<(Written, Seal)>>,
@@ -78,7 +80,7 @@ impl Payload {
         };
         let marks_steps =
             decision == Decision::RunAndMarkSteps && kv::reordered::has_steps_in_one_tag(&sealed.command);
-        let packs_locks = decision == Decision::RunAndPackLocks;
+        let (packs_locks, marking) = (decision == Decision::RunAndPackLocks, sealed.marking);
         let job = match (decision, sealed.command) {
             (Decision::Abort, command) => Job::Abort(command),
             (Decision::Piece(piece), Command::Purge { span }) => {
@@ -103,6 +105,7 @@ impl Payload {
             charter,
             former,
             stamp,
+            marking,
             claim,
             stated: None,
         };
@@ -141,7 +144,7 @@ impl Work {
         let clock =
             Clock { now_ms: written.clock_ms, once_ms, slack_ms: 0, marks_steps: false, packs_locks: false };
         let Seal { sender, charter, former, .. } = seal;
-        let stamp = matches!(job, Job::OpenBy(_)).then(Stamp::default);
+        let stamp = matches!(job, Job::OpenBy(_) | Job::OpenAt(_)).then(Stamp::default);
         let stated = Some((written, seal).into());
         Self {
             job,
@@ -153,6 +156,7 @@ impl Work {
             charter,
             former,
             stamp,
+            marking: None,
             claim,
             stated,
         }
@@ -172,10 +176,11 @@ impl Work {
     /// Whether every copy counts it as a change, whatever it holds. Under the first meaning each went by its own effects.
     #[inline]
     pub fn may_change(&self) -> bool {
-        self.meaning > kv::FIRST_MEANING
-            && (matches!(self.job, Job::Purge(_))
-                || self.job.command().is_some_and(Command::changes_data)
-                || self.rows().iter().any(kv::snapshot::is_change))
+        self.job.declines_snapshot()
+            || self.meaning > kv::FIRST_MEANING
+                && (matches!(self.job, Job::Purge(_))
+                    || self.job.command().is_some_and(Command::changes_data)
+                    || self.rows().iter().any(kv::snapshot::is_change))
     }
 
     /// What stands for this result of it.

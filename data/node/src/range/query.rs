@@ -234,7 +234,8 @@ pub type Queried = (Index, Reply, Hash, Option<Tag>);
 /// none may end the read.
 pub fn query_logged(copy: &State, logged: Arc<LongRead>, env: &Env) -> Option<Task<Queried>> {
     let (index, bounds, queue) = (copy.applied(), copy.shape().span.clone(), queue(&logged.command));
-    let key = env.key_with(logged.sender);
+    let may_confirm = copy.may_confirm((&logged.command, logged.ticket.floor), index, env);
+    let key = env.key_with(logged.sender).filter(|_| may_confirm);
     if kv::restore::refuses(&copy.summary.closed, &logged.command) {
         return None;
     }

@@ -4,6 +4,7 @@
 
 use countersign_kv::snapshot::List;
 use countersign_kv::{bulk, taping};
+use countersign_types::attempt::Marking;
 use countersign_types::command::{Command, Effect, Op, Route};
 use countersign_types::feed::{Beat, Change, Stamp, Tape};
 use countersign_types::restore::RestoreStep;
@@ -22,6 +23,7 @@ pub struct Fed {
     pub records: Option<Box<Taped>>,
     /// It counts as a change even if it has changed nothing here, since it may have on a copy whose rows differ.
     pub may_change: bool,
+    pub marking: Option<Marking>,
 }
 
 pub struct Taped {

@@ -394,6 +394,7 @@ impl Writes {
             stamp: copy.next_stamp(call.stamp),
             records: stamps::filled(records, &effects),
             may_change: call.command.changes_data(),
+            marking: call.marking,
         };
         let client = (!call.is_readers).then(|| (call.ticket, reply.clone()));
         let written = Written { client, clock_ms, effects };
@@ -475,10 +476,11 @@ impl Writes {
             None
         };
         let fed = match job {
-            Job::OpenBy(_) => Fed {
+            Job::OpenBy(_) | Job::OpenAt(_) => Fed {
                 stamp: copy.next_stamp(Some(Default::default())),
                 records: stamps::opening(&effects, &copy.latest().span),
-                may_change: false,
+                may_change: job.declines_snapshot(),
+                marking: None,
             },
             _ => Fed::default(),
         };

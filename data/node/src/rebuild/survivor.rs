@@ -4,8 +4,11 @@
 //! then they stay. The new range inherits their disputes and doubts, and the replies that routers may ask for again.
 //! Only a whole copy counts. Where there is none, the new range begins empty, and whatever rows lay there are kept.
 
+use countersign_kv::snapshot::List;
 use countersign_kv::{self as kv};
 use countersign_raft::{Environment, Position, Trust};
+use countersign_types::Feature;
+use countersign_types::attempt::{epoch_at, epochs};
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::holding::{self, Holding};
 use countersign_types::order::Shape;
@@ -142,7 +145,17 @@ fn create(executor: &mut Executor, shape: Shape) -> Result<Option<Replica>, Disk
         walk::spans(gap, &Cursor::START, None).for_each(|(space, span)| store.delete_span(space, &span));
     }
     // Snapshots end, since writes may be lost. Their old values go too, or a new snapshot could take them for its own.
+    let mut epoch = epoch_at(env.chain.charter().number, env.clock.unix_ms).max(env.local.attempts.highest());
+    for copy in replicas.overlapping(&span) {
+        let own = List::load(&copy.shape().span, store)?.epoch();
+        // The row may have been altered.
+        epoch = if own < epochs(env.chain.charter().number).end { epoch.max(own) } else { epoch };
+    }
     store.delete_span(Space::Past, &kv::span_in(Space::Past, &span));
+    // Its transactions must not join the snapshots that other ranges still have.
+    if env.chain.charter().has(Feature::SnapshotEpochs) {
+        kv::store(&[List::after(epoch).effect(&span)], (&span, &mut None), store);
+    }
 
     let deleted =
         env.local.versions.within(&span).filter(|it| {

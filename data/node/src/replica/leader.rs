@@ -20,7 +20,7 @@ use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::expiry::{self, Due, Expired, Expiry};
 use crate::range::gate::{self, Service};
-use crate::range::opening::Opener;
+use crate::range::opening::{self, Opener};
 use crate::range::past::{self, Sweeper, Swept};
 use crate::range::query::{self, Query, Read};
 use crate::range::state::{State, Verified};
@@ -144,10 +144,13 @@ impl Leader {
             return Ok(Served::Refused(refusal));
         }
         let route = call.command.route();
-        if self.opener.is_due(env)
+        if self.opener.is_due(copy, env)
             && let Err(blocked) = self.open_snapshots(copy, call.is_fetched, turn)?
         {
             return Ok(Served::Write(Attempt::Blocked(blocked)));
+        }
+        if let Some(refusal) = opening::refusal(copy, call, env) {
+            return Ok(Served::Refused(refusal));
         }
         if !writes {
             return self.log_read(copy, call, turn).map(Served::Write);
@@ -160,7 +163,7 @@ impl Leader {
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if let (Command::Snapshot(step), Attempt::Logged) = (&call.command, &attempt) {
             self.sweeper.note_step(copy);
-            if matches!(step.phase, Phase::Keep { .. } | Phase::Renew) {
+            if step.phase.keeps() || step.phase == Phase::Renew {
                 self.ticker.note_renewal(copy);
             }
         }
@@ -181,7 +184,7 @@ impl Leader {
 
     /// Before a step or a handover, since the next leader may not know that the range has not changed.
     pub fn is_free_of_cuts(&mut self, copy: &mut State, turn: &mut Turn) -> bool {
-        if self.opener.is_due(turn.env)
+        if self.opener.is_due(copy, turn.env)
             && copy.may_log_upkeep(turn.env)
             && let Err(error) = self.open_snapshots(copy, true, turn)
         {
@@ -277,7 +280,8 @@ impl Leader {
     /// Nothing is swept while rows are in dispute, since it may be one of their versions.
     pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, turn: &mut Turn) {
         // Dating an id changes the range, so the snapshots that are due come first.
-        let may_log = expired.is_empty() || self.is_free_of_cuts(copy, turn);
+        let may_log =
+            expired.is_empty() || (self.is_free_of_cuts(copy, turn) && !copy.awaits_opening(turn.env));
         let Turn { env, store, out, .. } = turn;
         let found = self.expiry.finish(copy, expired, may_log, env, out);
         let Some((found, permit)) = found.filter(|_| !self.disputes.is_any(copy)) else { return };

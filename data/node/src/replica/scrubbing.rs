@@ -116,7 +116,7 @@ impl Scrubbing<'_> {
                 stamps::rulings(&recorded, &copy.shape().span),
             );
             changes::note(
-                Fed { stamp, records: Some(records), may_change: true },
+                Fed { stamp, records: Some(records), may_change: true, marking: None },
                 &mut copy.summary,
                 turn.store,
                 turn.env,

@@ -1,4 +1,4 @@
-//! Before a snapshot's moment, lets the transactions that have committed finish, and has no others commit.
+//! UNTIL-SIGNED: before a snapshot's moment, lets the transactions that have committed finish, and has no others commit.
 //!
 //! No range opens a snapshot while it has an outcome, and under load a busy home always has one. So a snapshot's driver
 //! first has every node pause `Decide`, and waits until none has an outcome. All other steps go on meanwhile, since

@@ -212,6 +212,7 @@ impl Ticker {
             || !copy.may_log_upkeep(env)
             // Writes wait for a tick to be applied, which doubles their time.
             || (elapsed.by_ms < LONGEST_TURN_MS && copy.is_crawling(env))
+            || env.local.attempts.holds_clocks(env.now())
             || env.local.cuts.holds_clocks(env.now())
         {
             return;

@@ -10,6 +10,7 @@ use countersign_types::moment::MAX_PATH;
 use countersign_types::order::Shape;
 use countersign_types::seal::{Key, Subject, Tag, disclaimed_spans};
 use countersign_types::sessions::Ticket;
+use countersign_types::snapshot::Phase;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{ForgottenWrite, Job, Meaning, Summary};
 use countersign_types::wire::write::{InPlace, SealedWrite};
@@ -106,7 +107,12 @@ pub fn check(
         (Job::Repeat | Job::RepeatAt(_), Some(_), [])
         | (Job::Expire | Job::ExpireBy(_) | Job::EndIds(_) | Job::Sweep, None, _) => return Ok(()),
         (Job::OpenBy(proof), None, _) if proof.path.len() <= MAX_PATH => return Ok(()),
+        (Job::OpenAt(opening), None, _) => {
+            let is_known = opening.moment.attempt().is_possible(env.chain.charter());
+            return if is_known { Ok(()) } else { Err(Flaw::Ahead) };
+        }
         (Job::Open(_), None, _) => return Err(Flaw::Old),
+        (Job::Write(command), ..) if is_anothers_proof(command, work.sender) => return Err(Flaw::Forged),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
         (Job::Write(command), ..) => command,
         (Job::Abort(command @ Command::Atomic { watches, .. }), ..)
@@ -132,6 +138,13 @@ pub fn check(
     };
     check_tag(work, command.changes_data(), fits, oldest, env)?;
     check_sender(work, env)
+}
+
+/// Only a snapshot's driver knows which changes were listed before its moment.
+#[inline]
+pub fn is_anothers_proof(command: &Command, sender: ProcessId) -> bool {
+    matches!(command, Command::Snapshot(step) if matches!(step.phase, Phase::Prove { moment, .. }
+        if moment.driver != sender || moment.attempt().snapshot != step.snapshot))
 }
 
 /// The rest of a genuine seal is still only its sender's word.

@@ -46,7 +46,7 @@ impl Rig {
 fn an_entry_with_more_than_any_command_makes_is_refused() {
     let value = Some(vec![0; MAX_VALUE_BYTES + 1].into());
     let long = upkeep(vec![Effect { space: Space::Data, key: "k".into(), value }]);
-    let cases = [(deletes(10_001), 1), (deletes(10_002), 0), (deletes(400_000), 0), (long, 0)];
+    let cases = [(deletes(10_003), 1), (deletes(10_004), 0), (deletes(400_000), 0), (long, 0)];
     for (entry, taken) in cases {
         assert_eq!(Rig::with_data().offer(1, &entry, 1), taken);
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use countersign_testbed as testbed;
+use countersign_types::RulesVersion;
 use countersign_types::command::{Command, Op, Reply};
 use countersign_types::machine::TICK_MS;
 use countersign_types::report::Kind;
@@ -168,8 +169,9 @@ fn a_leader_is_accused_of_a_false_stall_only_if_the_learner_is_prompt() {
 
 /// The router's messages to and from so many of a range's voters take this long each way.
 #[track_caller]
-fn assert_makes_a_snapshot_under_writes(late_voters: usize, delay_ms: Millis) {
+fn assert_makes_a_snapshot_under_writes(rules: RulesVersion, late_voters: usize, delay_ms: Millis) {
     let mut genesis = testbed::genesis(3, 3, 3);
+    genesis.charter.rules = rules;
     let routers = (2..130).map(|number| testbed::member(format!("r{number}"), Role::Router, String::new()));
     genesis.charter.members.extend(routers);
     let mut cluster = Cluster::found(genesis, 0);
@@ -193,11 +195,12 @@ fn assert_makes_a_snapshot_under_writes(late_voters: usize, delay_ms: Millis) {
 
 #[test]
 fn a_large_cluster_makes_a_snapshot_under_writes_although_one_node_is_late() {
-    assert_makes_a_snapshot_under_writes(1, 120);
+    for rules in [RulesVersion::SHARED, RulesVersion::NEWEST] {
+        assert_makes_a_snapshot_under_writes(rules, 1, 120);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the snapshot is refused")]
-fn known_issue_so_it_does_if_two_voters_have_round_trips_of_800_ms() {
-    assert_makes_a_snapshot_under_writes(2, 400);
+fn so_it_does_if_two_voters_have_round_trips_of_800_ms() {
+    assert_makes_a_snapshot_under_writes(RulesVersion::NEWEST, 2, 400);
 }

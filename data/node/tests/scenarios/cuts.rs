@@ -1,4 +1,6 @@
 //! What can happen to a range between the moment of a snapshot and the entry that opens it.
+//!
+//! UNTIL-SIGNED: the tests that have nodes hold.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -15,7 +17,7 @@ use countersign_types::snapshot::{
 };
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
-use countersign_types::{Failure, Message, ProcessId, Role, Span};
+use countersign_types::{Failure, Message, ProcessId, Role, RulesVersion, Span};
 
 use crate::altered::{bodies, has_manifest};
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
@@ -272,7 +274,7 @@ fn a_leader_opens_no_snapshot_on_a_list_that_a_settlement_is_about_to_replace() 
 
 #[test]
 fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_vain() {
-    let mut cluster = Cluster::new(3, 6_000);
+    let mut cluster = Cluster::under(RulesVersion::SHARED, 3, 6_000);
     cluster.set("a", "before");
     let (slow, holds) = (cluster.with_role(Role::Node)[0], Rc::new(RefCell::new(Vec::new())));
     let noted = holds.clone();
@@ -294,7 +296,7 @@ fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_v
 
 #[test]
 fn nodes_forget_a_lost_attempt_at_once_although_some_ranges_are_silent() {
-    let mut cluster = Cluster::new(3, 30);
+    let mut cluster = Cluster::under(RulesVersion::SHARED, 3, 30);
     let silent = cluster.voters()[0];
     let is_forget = |sent: &Sent| {
         matches!(sent.message, Message::Client(ClientMessage::CutRequest(_, CutRequest::Forget)))
@@ -326,7 +328,7 @@ fn a_backups_snapshot_of_more_ranges_than_are_sorted_at_once_names_each_key_once
 /// Otherwise a leader could work the id out from the holds, and open the snapshot before its moment.
 #[test]
 fn the_same_holds_give_each_snapshot_another_id() {
-    let mut cluster = cluster_with("a");
+    let mut cluster = Cluster::under(RulesVersion::SHARED, 3, 1);
     let mut create = || {
         cluster.run(1_000);
         let create = Manage::Create { life_ms: 60_000, owner: Default::default() };

@@ -8,7 +8,7 @@ use countersign_types::command::{Command, Op, Reply, Step, StepKind, Value, Writ
 use countersign_types::machine::TICK_MS;
 use countersign_types::snapshot::{CutRequest, Manage, Managed, Refusal, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Bytes, Message, Millis, ProcessId, Role};
+use countersign_types::{Bytes, Message, Millis, ProcessId, Role, RulesVersion};
 
 use crate::cluster::{Cluster, Sent, bytes, found};
 use crate::congestion::Queues;
@@ -38,8 +38,14 @@ struct Bed {
 }
 
 impl Bed {
+    /// UNTIL-SIGNED: its nodes pause for snapshots.
     fn new(round_trip_ms: Millis, pays: bool) -> Self {
+        Self::under(RulesVersion::SHARED, round_trip_ms, pays)
+    }
+
+    fn under(rules: RulesVersion, round_trip_ms: Millis, pays: bool) -> Self {
         let mut genesis = testbed::genesis(NODES, NODES, RANGES);
+        genesis.charter.rules = rules;
         let routers = (2..384).map(|at| testbed::member(format!("r{at}"), Role::Router, String::new()));
         genesis.charter.members.extend(routers);
         let mut cluster = Cluster::found(genesis, 0);
@@ -118,7 +124,17 @@ fn slow_leaders_take_part_in_a_snapshot_and_no_other_range_waits_for_them() {
 
 #[test]
 fn a_snapshot_waits_for_the_payments_of_a_slow_range_and_tears_none() {
-    let mut bed = Bed::new(500, true);
+    assert_tears_no_payment(&mut Bed::new(500, true));
+}
+
+#[test]
+fn nodes_with_round_trips_of_a_second_hold_up_no_other_ranges_writes_and_tear_no_payment() {
+    let mut bed = Bed::under(RulesVersion::NEWEST, 1_000, true);
+    assert_tears_no_payment(&mut bed);
+    assert!(bed.slowest_ms <= 40, "a write took {} ms", bed.slowest_ms);
+}
+
+fn assert_tears_no_payment(bed: &mut Bed) {
     let id = bed.create().unwrap();
     bed.cluster.heal();
     bed.cluster.run(5_000);

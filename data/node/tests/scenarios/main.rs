@@ -4,6 +4,7 @@
 mod alarms;
 mod alone;
 mod altered;
+mod attempts;
 mod checkpoints;
 mod claims;
 mod cluster;

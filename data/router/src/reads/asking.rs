@@ -55,11 +55,14 @@ impl Router {
     }
 
     pub(crate) fn send_opinions(&mut self, now: Now, out: &mut Outbox) {
-        let (head, session) = (self.chain.head(), self.session);
+        if self.enrolment.is_paused {
+            return;
+        }
+        let (head, session, challenge) = (self.chain.head(), self.session, self.enrolment.plain_challenge());
         for node in self.consulted.drain(..) {
             self.leases.renew(node, now.steady_ms);
             if let Some(Opinions { requests, .. }) = self.links[node].opinions.take() {
-                out.send(node, ClientMessage::Requests { head, session, challenge: 0, requests });
+                out.send(node, ClientMessage::Requests { head, session, challenge, requests });
             }
         }
     }
@@ -77,6 +80,9 @@ impl Router {
         let (range, reply_room) = (pending.range, pending.room.bytes() as u32);
         let (map, session) = (self.chain.map(), self.session);
         let mut seconds = Candidates::new();
+        if self.enrolment.is_telling() {
+            self.leaders.members(map, range).0.iter().for_each(|&copy| self.enrolment.tell(copy, out));
+        }
         if pending.wanted == Wanted::Claim {
             self.leaders.seconds(map, (range, node), self.ticks, &self.links, &mut seconds);
             if seconds.is_empty() {
@@ -104,10 +110,8 @@ impl Router {
             let opinions = batch.get_or_insert_with(|| Opinions::new(second, &mut self.consulted));
             opinions.add(&requests.bytes()[start..]);
             if let Some(Opinions { requests, .. }) = batch.take_if(|it| it.is_full()) {
-                out.send(
-                    second,
-                    ClientMessage::Requests { head: self.chain.head(), session, challenge: 0, requests },
-                );
+                let (head, challenge) = (self.chain.head(), self.enrolment.plain_challenge());
+                out.send(second, ClientMessage::Requests { head, session, challenge, requests });
             }
         }
     }

@@ -38,6 +38,9 @@ impl Router {
             codec::encode_into(&Sealed::new(ticket, trouble.former, ()), bytes);
             bytes.extend_from_slice(command);
             codec::encode_into(&self.stamp, bytes);
+            if let Some(marking) = &self.enrolment.marking {
+                codec::encode_into(marking, bytes);
+            }
             self.tags.clear();
             for &copy in copies {
                 if let Some(key) = self.keys.with(copy, identity, charter) {

@@ -1,5 +1,5 @@
-//! A model of snapshots that pause routers and no node. `journal/decisions/snapshots-by-epochs.md` has the design, which the
-//! product does not use yet.
+//! A model of snapshots that pause routers and no node. `journal/decisions/snapshots-by-epochs.md` has the design, and says
+//! where the product differs.
 //!
 //! A range is one agreed log, since other tests check that. Messages are delayed and repeated at will. Leaders change, copies
 //! move, ranges split, merge and end snapshots, routers and drivers die, and a node lies or nodes restart.

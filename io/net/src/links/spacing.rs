@@ -30,7 +30,12 @@ impl Spaced {
     #[inline]
     pub fn note_queued(&mut self, message: &Message) {
         match message {
-            Message::Client(ClientMessage::CutRequest(..)) => self.written_ms = 0,
+            Message::Client(
+                ClientMessage::CutRequest(..)
+                | ClientMessage::AttemptToNode(_)
+                | ClientMessage::AttemptToDriver(_)
+                | ClientMessage::AttemptToSession(_),
+            ) => self.written_ms = 0,
             Message::Forward(_) => self.has_envelopes = true,
             _ => {}
         }

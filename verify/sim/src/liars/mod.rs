@@ -4,6 +4,7 @@
 //! what that program sends.
 
 mod approver;
+mod attempts;
 mod coordinator;
 mod early;
 mod elections;
@@ -29,6 +30,8 @@ pub struct Lies {
     node: node::NodeLies,
     twins: Option<twins::Twins>,
     twins_begun: u32,
+    /// What the lying node last told a snapshot's driver as it was armed.
+    arming: Option<u64>,
     envelopes: elections::Envelopes,
     shown: promises::Shown,
     /// The lying node may have strayed from the history, so nothing that its program believes is evidence.

@@ -314,6 +314,9 @@ impl World<'_> {
                 }
                 ReplicaMessage::Piece(piece).into()
             }
+            Message::Client(ClientMessage::AttemptToDriver(message)) => {
+                ClientMessage::AttemptToDriver(self.twist_attempt(liar, *message).into()).into()
+            }
             Message::Feed(message) => self.twist_feed(message)?.into(),
             Message::Health(message) => self.twist_health(message).into(),
             other => other,

@@ -4,6 +4,7 @@ mod altered_outcomes;
 mod contention;
 mod down_ranges;
 mod known_issues;
+mod late_finishes;
 pub mod locked_keys;
 mod overload;
 mod packed_locks;

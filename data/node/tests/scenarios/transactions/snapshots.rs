@@ -17,16 +17,24 @@ fn created(result: Result<Reply, Failure>) -> Option<SnapshotId> {
     if let Managed::Created(id, _) = *managed { Some(id) } else { None }
 }
 
-fn balances_at(cluster: &mut Cluster, id: SnapshotId) -> [i64; 2] {
+pub fn balances_at(cluster: &mut Cluster, id: SnapshotId) -> [i64; 2] {
     [ALICE, BANK].map(|account| match cluster.ask(1, get(account).at(Some(id))) {
         Ok(Reply::One(Value::Bytes(text))) => countersign_kv::parse_integer(&text).unwrap(),
         other => panic!("{other:?}"),
     })
 }
 
+/// UNTIL-SIGNED: under the first, nodes drain and pause.
+const RULES: [RulesVersion; 2] = [RulesVersion::SHARED, RulesVersion::NEWEST];
+
 #[test]
 fn no_snapshot_holds_half_of_a_payment() {
-    let mut cluster = unfinished();
+    RULES.map(|rules| two_ranges_under(rules, 3)).into_iter().for_each(assert_holds_no_half);
+}
+
+fn assert_holds_no_half(mut cluster: Cluster) {
+    stop_at(&mut cluster, pay("1", 30), is_finish);
+    assert_eq!(cluster.await_result(0), balances([70, 130]));
     assert_eq!(created(cluster.ask(1, create())), None);
     cluster.heal();
     await_no_locks(&mut cluster);
@@ -62,7 +70,10 @@ fn a_home_opens_no_snapshot_for_a_payment_that_it_has_forgotten_since_the_moment
 
 #[test]
 fn a_snapshot_is_made_while_payments_never_stop_and_fails_none_of_them() {
-    let mut cluster = two_ranges(3);
+    RULES.map(|rules| two_ranges_under(rules, 3)).into_iter().for_each(assert_is_made_among_payments);
+}
+
+fn assert_is_made_among_payments(mut cluster: Cluster) {
     // Each step takes a tick, and a payment begins in each, so the home always has outcomes.
     cluster.lose(|sent| carries(sent, |_| true));
     let (mut result, mut payments) = (None, 0);
@@ -119,7 +130,7 @@ fn no_snapshot_opens_while_an_outcome_is_in_dispute() {
 /// It has an outcome that the others lack, which no comparison has found yet.
 #[test]
 fn a_copy_that_does_not_open_a_snapshot_keeps_the_same_clock_as_those_that_do() {
-    let mut cluster = Cluster::new(3, 1);
+    let mut cluster = Cluster::under(RulesVersion::SHARED, 3, 1);
     let [leader, altered, _] = cluster.voters();
     cluster.lose(move |sent| crate::altered::has_manifest(sent, leader));
     cluster.run(20_000);
@@ -135,9 +146,9 @@ fn a_copy_that_does_not_open_a_snapshot_keeps_the_same_clock_as_those_that_do() 
 /// Makes a payment in every other tick. Returns the first snapshot that four commands give, and fails if a payment does.
 fn snapshot_among_payments(
     is_slow: impl Fn(&Cluster, ProcessId) -> bool,
-    each_way_ms: u64,
+    (rules, each_way_ms): (RulesVersion, u64),
 ) -> Option<SnapshotId> {
-    let mut cluster = two_ranges(3);
+    let mut cluster = two_ranges_under(rules, 3);
     let all = [Role::Node, Role::Router].map(|role| cluster.with_role(role)).concat();
     let slow = Vec::from_iter(all.into_iter().filter(|&it| is_slow(&cluster, it)));
     let (mut queues, mut commands) = (Queues::around_all(&slow), 0..4);
@@ -161,15 +172,17 @@ fn snapshot_among_payments(
 
 #[test]
 fn a_snapshot_is_made_among_payments_between_distant_sites() {
-    for each_way_ms in [40, 80] {
+    for case in RULES.into_iter().flat_map(|rules| [(rules, 40), (rules, 80)]) {
         let is_node = |cluster: &Cluster, it| cluster.with_role(Role::Node).contains(&it);
-        assert!(snapshot_among_payments(is_node, each_way_ms).is_some(), "at {each_way_ms} ms");
+        assert!(snapshot_among_payments(is_node, case).is_some(), "{case:?}");
     }
 }
 
 #[test]
 fn a_snapshot_is_made_among_the_payments_of_another_router_that_is_far_away() {
-    assert!(snapshot_among_payments(|cluster, it| it == cluster.with_role(Role::Router)[0], 100).is_some());
+    for rules in RULES {
+        assert!(snapshot_among_payments(|cluster, it| it == first_router(cluster), (rules, 100)).is_some());
+    }
 }
 
 #[test]
@@ -181,7 +194,7 @@ fn one_late_reply_or_one_slow_drain_earns_no_long_pause_of_commits() {
 
 /// Such messages are lost in these ticks, and a snapshot begins in the 22nd.
 fn assert_drains_are_short(ticks: std::ops::Range<u32>, is_lost: fn(&Sent) -> bool) {
-    let mut cluster = two_ranges(3);
+    let mut cluster = two_ranges_under(RulesVersion::SHARED, 3);
     for tick in 0..400 {
         let is_faulty = ticks.contains(&tick);
         cluster.lose(move |sent| {
