@@ -252,7 +252,8 @@ impl<'a> Closure<'a> {
         })
     }
 
-    async fn open(&self, from: &[Option<Stage>]) -> Result<()> {
+    /// Opens the keys that are at these stages, and fails if that leaves any closed.
+    pub async fn open(&self, from: &[Option<Stage>]) -> Result<()> {
         let mut closed = Vec::new();
         for span in self.rest().into_iter().chain([self.head()]) {
             closed.extend(self.advance(&span, from, None).await?);
@@ -353,7 +354,7 @@ impl<'a> Closure<'a> {
         };
         stream::iter(self.cluster.divide(span))
             .map(advance)
-            .buffer_unordered(CHECKS_AT_ONCE)
+            .buffer_unordered(STEPS_AT_ONCE)
             .try_concat()
             .await
     }

@@ -121,6 +121,10 @@ impl Ranges for Cluster {
     async fn send(&self, step: RestoreStep) -> Result<Reply> {
         self.insist(Command::Restore(Box::new(step))).await
     }
+
+    fn list(&self, span: Span) -> impl Stream<Item = Result<Piece>> {
+        self.export(span, None)
+    }
 }
 
 impl Cluster {

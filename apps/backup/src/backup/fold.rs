@@ -1,14 +1,18 @@
 //! What many records come to together. A busy balance changes a million times, and a replay writes it once.
 
-use anyhow::{Context, Result};
-use countersign_kv::restore::added;
-use countersign_types::command::Item;
-use countersign_types::feed::{BySpan, Change};
-use countersign_types::{Bytes, Span};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::ops::RangeBounds;
+use std::ops::{Add, RangeBounds};
+
+use anyhow::{Context, Result};
+use countersign_kv::restore::added;
+use countersign_kv::{MAX_COMMAND_KEYS, item_bytes};
+use countersign_types::command::Item;
+use countersign_types::feed::{BySpan, Change};
+use countersign_types::{Bytes, Span};
+
+use super::limits::BATCH_BYTES;
 
 #[derive(Default)]
 pub struct Fold {
@@ -26,6 +30,53 @@ pub struct Fold {
 enum Net {
     Holds(Option<Bytes>),
     Gains(i64),
+}
+
+/// About what some changes count for in a command.
+#[derive(Clone, Copy, Default)]
+pub struct Weight {
+    keys: usize,
+    bytes: usize,
+}
+
+impl Add for Weight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { keys: self.keys + other.keys, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl Weight {
+    fn of(strings: &[&[u8]]) -> Self {
+        Self { keys: 1, bytes: strings.iter().map(|it| item_bytes(it)).sum() }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.keys == 0
+    }
+
+    /// In one command.
+    pub fn fits(self) -> bool {
+        self.keys <= MAX_COMMAND_KEYS && self.bytes <= BATCH_BYTES
+    }
+}
+
+impl Net {
+    fn value(&self) -> &[u8] {
+        if let Self::Holds(Some(value)) = self { value } else { &[] }
+    }
+}
+
+/// The key that decides which range a change is for. `None` if it is for a span.
+pub fn key_of(change: &Change) -> Option<&[u8]> {
+    match change {
+        Change::Set { key, .. }
+        | Change::Delete { key }
+        | Change::Add { key, .. }
+        | Change::Once { group: key, .. } => Some(key),
+        Change::Purge(_) | Change::Snapshot { .. } | Change::Restoring { .. } => None,
+    }
 }
 
 fn bounds<K>(span: &Span, key: impl Fn(&Bytes) -> K) -> impl RangeBounds<K> {
@@ -68,11 +119,57 @@ impl Fold {
         self.purged.parts(span).filter_map(|(part, is_purged)| is_purged.then_some(part)).collect()
     }
 
+    /// Whether the first cluster has begun or ended a restore anywhere.
+    pub fn divides(&self) -> bool {
+        self.unfinished != BySpan::default()
+    }
+
+    /// Of its changes within `span`. `None` unless one command can make them all.
+    pub fn weight(&self, span: &Span) -> Option<Weight> {
+        let is_divided = self.divides() && self.unfinished.parts(span).any(|(_, it)| it.is_some());
+        if is_divided || (self.purged != BySpan::default() && !self.purged(span).is_empty()) {
+            return None;
+        }
+        let keys = self.keys_in(span).map(|(key, net)| Weight::of(&[key, net.value()]));
+        let ids = self
+            .ids_in(span)
+            .map(|((group, id), kept)| Weight::of(&[group, group, id, kept.as_deref().unwrap_or_default()]));
+        keys.chain(ids).try_fold(Weight::default(), |sum, more| Some(sum + more).filter(|it| it.fits()))
+    }
+
+    /// Goes on with those of a later fold's changes that lie within `span`, which must have a [weight](Self::weight).
+    /// Returns about what it has gained by that.
+    pub fn absorb(&mut self, later: &Self, span: &Span) -> Result<Weight> {
+        let mut gained = Weight::default();
+        for (key, net) in later.keys_in(span) {
+            let (key, had) = (key.clone(), self.keys.len());
+            // A busy balance must not fill the command.
+            let weight = Weight::of(&[&key, net.value()]);
+            match net {
+                Net::Holds(value) => _ = self.keys.insert(key, Net::Holds(value.clone())),
+                &Net::Gains(delta) => self.apply(Change::Add { key, delta })?,
+            }
+            gained = gained
+                + if self.keys.len() > had { weight } else { Weight { keys: 0, bytes: net.value().len() } };
+        }
+        for (name @ (group, id), kept) in later.ids_in(span) {
+            gained = gained + Weight::of(&[group, group, id, kept.as_deref().unwrap_or_default()]);
+            self.ids.insert(name.clone(), kept.clone());
+        }
+        self.has_transacted |= later.has_transacted;
+        Ok(gained)
+    }
+
     pub fn changes(&self, span: &Span) -> bool {
-        self.keys.range(bounds(span, Bytes::clone)).next().is_some()
-            || self.items(span).next().is_some()
-            || self.unfinished.parts(span).any(|(_, it)| it.is_some())
-            || !self.purged(span).is_empty()
+        self.weight(span).is_none_or(|it| !it.is_empty())
+    }
+
+    fn keys_in(&self, span: &Span) -> impl Iterator<Item = (&Bytes, &Net)> {
+        self.keys.range(bounds(span, Bytes::clone))
+    }
+
+    fn ids_in(&self, span: &Span) -> impl Iterator<Item = (&(Bytes, Bytes), &Option<Bytes>)> {
+        self.ids.range(bounds(span, |group| (group.clone(), Bytes::new())))
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
@@ -81,12 +178,11 @@ impl Fold {
 
     /// The keys and ids within `span` that end up the same whatever they held.
     pub fn items(&self, span: &Span) -> impl Iterator<Item = Item> {
-        let keys = self.keys.range(bounds(span, Bytes::clone)).filter_map(|(key, net)| match net {
+        let keys = self.keys_in(span).filter_map(|(key, net)| match net {
             Net::Holds(value) => Some(Item { key: key.clone(), id: None, value: value.clone() }),
             Net::Gains(_) => None,
         });
-        let ids = self.ids.range(bounds(span, |group| (group.clone(), Bytes::new())));
-        let ids = ids.map(|((group, id), kept)| Item {
+        let ids = self.ids_in(span).map(|((group, id), kept)| Item {
             key: group.clone(),
             id: Some(id.clone()),
             value: kept.clone(),
@@ -96,10 +192,9 @@ impl Fold {
 
     /// In the order of their keys.
     pub fn deltas(&self, span: &Span) -> impl Iterator<Item = (Bytes, i64)> {
-        let keys = self.keys.range(bounds(span, Bytes::clone));
-        keys.filter_map(
-            |(key, net)| if let Net::Gains(delta) = net { Some((key.clone(), *delta)) } else { None },
-        )
+        self.keys_in(span).filter_map(|(key, net)| {
+            if let Net::Gains(delta) = net { Some((key.clone(), *delta)) } else { None }
+        })
     }
 }
 

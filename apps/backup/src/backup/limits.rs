@@ -62,6 +62,8 @@ pub const PROMPT_BATCHES_NEEDED: u32 = 32;
 pub const PROMPT_BATCH: Duration = Duration::from_millis(200);
 /// Small commands go in groups, since each alone would wait for a round trip.
 pub const CHECKS_AT_ONCE: usize = 128;
+/// The same for those that only change a stage, and wait for the nodes' disks.
+pub const STEPS_AT_ONCE: usize = 1_024;
 /// Each holds a piece of a range in memory.
 pub const ERASURES_AT_ONCE: usize = 16;
 /// A message names no more spans than this.
@@ -78,5 +80,20 @@ pub const REPLAYS_PER_LOAD: usize = 4;
 /// A standby tells all its ranges how far it is this often, but no more than a thousand of them a second.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(2);
 pub const SWEEP_PER_RANGE: Duration = Duration::from_millis(1);
+/// It does so sooner after this many records for each range, since a promotion reads again all that some range has not heard of.
+pub const RECORDS_PER_SWEEP: u64 = 32;
+/// One pass over a standby's ranges takes up to this much of the feed. A command costs the nodes as much as about ten of the
+/// writes in it, and this is room for twenty of the design's.
+pub const WINDOW_BYTES_PER_RANGE: u64 = 6 << 10;
+pub const LEAST_WINDOW_BYTES: u64 = 128 << 20;
+pub const BEATS_IN_WINDOW: u64 = 128;
+/// Memory is reserved in these.
+pub const ROOM_UNIT: u64 = 1 << 10;
+/// A beat with more stretches is read twice: once to check it, and then so many at a time.
+pub const STRETCHES_HELD_BACK: usize = 4;
+/// For each of a standby's threads. With eight, that allows 50,000 commands a second at 20 ms each.
+pub const MOVES_AT_ONCE: usize = 128;
+/// Every share reads the whole archive, so more would gain nothing. A run's label has room for no more.
+pub const MAX_STANDBY_SHARES: usize = 16;
 /// A follower takes the ranges back from an undecided promotion that has changed none for this long, and twice that the next time.
 pub const PROMOTION_STILL_FOR: Duration = Duration::from_secs(10);

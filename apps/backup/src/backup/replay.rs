@@ -12,7 +12,7 @@ use countersign_types::feed::{BySpan, Change};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::closure::{CHANGED, Closure, Overtaken, spell};
-use super::fold::Fold;
+use super::fold::{Fold, key_of};
 use super::progress::Progress;
 use super::selection::Selection;
 use super::sequel::{Reading, Sequel, Stretch};
@@ -75,13 +75,7 @@ pub fn unfinished_slip(spans: &[Span]) -> Option<Slip> {
 pub async fn run(sequel: &Sequel, closure: &Closure<'_>, own: &Span, at_once: usize) -> Result<()> {
     let (mut reading, mut closed) = (Reading::default(), closure.look_at(own).await?);
     let progress = Progress::of_feed("replaying the feed", sequel.stretches.len());
-    let is_own = |change: &Change| match change {
-        Change::Set { key, .. }
-        | Change::Delete { key }
-        | Change::Add { key, .. }
-        | Change::Once { group: key, .. } => own.contains(key),
-        Change::Purge(_) | Change::Snapshot { .. } | Change::Restoring { .. } => true,
-    };
+    let is_own = |change: &Change| key_of(change).is_none_or(|key| own.contains(key));
     let mut read = async |stretch: &Stretch| {
         let mut fold = Fold::default();
         let take = |change: &Change| {

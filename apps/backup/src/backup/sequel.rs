@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_tools::output::{date, plain};
-use countersign_types::feed::{BySpan, Change};
+use countersign_types::feed::{BySpan, Change, Record};
 use countersign_types::restore::Stage;
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{PublicKey, Span, keys};
@@ -191,7 +191,7 @@ async fn stretches(
 }
 
 fn extend(stretches: &mut Vec<Stretch>, last: &Arc<Stored>, has_marks: bool, max_bytes: u64) {
-    let bytes: u64 = last.pieces().map(|piece| piece.plain_bytes).sum();
+    let bytes = last.plain_bytes();
     // The beat that follows hours without a feeder takes many stretches.
     let (parts, beat, records) = (bytes.div_ceil(max_bytes).max(1), last.beat, last.records());
     for part in 1..=parts.min(records).max(1) {
@@ -229,13 +229,12 @@ fn extend(stretches: &mut Vec<Stretch>, last: &Arc<Stored>, has_marks: bool, max
 /// The stage of keys that hold the backup and nothing more.
 pub const LOADED: Stage = Stage::Replaying { beat: 0, records: 0 };
 
-impl Reading {
-    /// For beats that come after all of the backup's marks.
-    pub fn after_backup() -> Self {
-        let mut reading = Self::default();
-        reading.marks.set(&Span::default(), true);
-        reading
-    }
+/// Whether it changes a key outside its home's tag.
+pub fn crosses_tags(record: &Record) -> bool {
+    record.changes.iter().any(|it| {
+        matches!(it, Change::Set { key, .. } | Change::Delete { key } | Change::Add { key, .. }
+            if keys::group(key) != &record.home[..])
+    })
 }
 
 impl Stretch {
@@ -247,27 +246,24 @@ impl Stretch {
     }
 
     /// Gives `take` each change that comes after the snapshot's mark for its home.
-    pub async fn read(
+    async fn read(
         &self,
         archive: &Archive,
-        snapshot: Option<SnapshotId>,
+        snapshot: SnapshotId,
         Reading { marks, position, has_transacted }: &mut Reading,
         mut take: impl FnMut(&Change) -> Result<()>,
     ) -> Result<()> {
         let mut manifests = pin!(archive.walk(self.first, &self.last));
         while let Some(manifest) = manifests.try_next().await? {
             let taken = if position.0 == manifest.number { &position.1[..] } else { &[] };
-            let mut records = archive.records(&manifest, taken);
+            let mut records = archive.records(&manifest, taken).reading_ahead();
             let through = if manifest.number == self.last.number { self.through } else { manifest.records() };
             for place in taken.iter().sum()..through {
                 let Some(record) = records.next().await?.filter(|_| place >= self.after) else { continue };
                 match &record.changes[..] {
-                    [Change::Snapshot { id, span }] if Some(*id) == snapshot => marks.set(span, true),
+                    [Change::Snapshot { id, span }] if *id == snapshot => marks.set(span, true),
                     changes if marks.at(&record.home) => {
-                        *has_transacted |= changes.iter().any(|it| {
-                            matches!(it, Change::Set { key, .. } | Change::Delete { key } | Change::Add { key, .. }
-                                if keys::group(key) != &record.home[..])
-                        });
+                        *has_transacted |= crosses_tags(record);
                         let taken = changes.iter().try_for_each(&mut take);
                         taken.with_context(|| format!("cannot replay {}", describe(&manifest)))?
                     }
@@ -324,7 +320,7 @@ impl Sequel {
         reading: &mut Reading,
         take: impl FnMut(&Change) -> Result<()>,
     ) -> Result<()> {
-        stretch.read(&self.archive, Some(self.snapshot), reading, take).await?;
+        stretch.read(&self.archive, self.snapshot, reading, take).await?;
         ensure!(
             stretch.to.is_among([LOADED]) || covers_all(&reading.marks),
             "{} does not cover the time from the backup to {}: the backup was only beginning then, or the archive begins after it",

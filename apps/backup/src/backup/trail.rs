@@ -13,11 +13,11 @@ use countersign_kv::backup::weight;
 use countersign_kv::restore::within;
 use countersign_kv::{MAX_COMMAND_KEYS, item_bytes};
 use countersign_tools::output::SpanText;
-use countersign_types::command::{Item, Reply, Value};
+use countersign_types::command::{Item, Piece, Reply, Value};
 use countersign_types::items::Items;
 use countersign_types::restore::{Fill, Replay, RestoreId, RestoreStep, Stage};
 use countersign_types::{Bytes, Span};
-use futures_util::TryStreamExt;
+use futures_util::{Stream, TryStreamExt};
 
 use super::closure::Overtaken;
 use super::cluster::Cluster;
@@ -30,6 +30,8 @@ pub type Staged = (Span, Stage);
 /// Where a trail's steps go.
 pub trait Ranges {
     async fn send(&self, step: RestoreStep) -> Result<Reply>;
+    /// All that they hold now within `span`.
+    fn list(&self, span: Span) -> impl Stream<Item = Result<Piece>>;
 }
 
 /// What a step changes.
@@ -72,6 +74,8 @@ pub struct Trail<'a, R = Cluster> {
     has_transacted: bool,
     /// The keys that have every batch so far.
     spans: Vec<Staged>,
+    /// Where the last of them ends, if that is within a range.
+    inner_end: Option<Bytes>,
     is_whole: bool,
 }
 
@@ -86,7 +90,7 @@ impl<'a, R: Ranges> Trail<'a, R> {
     /// With `has_transacted`, the ranges note that transactions across tags have written to these keys.
     pub fn new(ranges: &'a R, restore: RestoreId, spans: Vec<Staged>, has_transacted: bool) -> Self {
         let token = u64::from_le_bytes(countersign_credentials::random());
-        Self { ranges, restore, token, steps: 0, has_transacted, spans, is_whole: true }
+        Self { ranges, restore, token, steps: 0, has_transacted, spans, inner_end: None, is_whole: true }
     }
 
     /// Each of the items that lies in its keys takes the place of whatever is there.
@@ -145,7 +149,7 @@ impl<'a, R: Ranges> Trail<'a, R> {
             ensure!(!here.is_empty(), Error::Unintelligible);
             let own = within(&here, standing.closed.iter().filter(|it| it.restore.id == self.restore));
             match &own[..] {
-                [all] if (&all.span, all.stage) == (&here, to) => self.spans.push((here, to)),
+                [all] if (&all.span, all.stage) == (&here, to) => self.keep((here, to), &standing.end),
                 [all] if (&all.span, all.stage) == (&here, from) => {
                     bail!(
                         "the range of the keys {} has no room to note more closed keys",
@@ -161,10 +165,21 @@ impl<'a, R: Ranges> Trail<'a, R> {
             span.start = start;
         }
     }
-}
 
-impl Trail<'_> {
-    /// Makes all of the fold's changes. Values and deletions can be sent any number of times, so they go first.
+    /// Batches of deltas divide a range's keys, which must not then go their own ways: a range has room for only so many stages.
+    fn keep(&mut self, (span, stage): Staged, range_end: &Option<Bytes>) {
+        let inner_end = span.end.clone().filter(|_| span.end != *range_end);
+        let joins = std::mem::replace(&mut self.inner_end, inner_end).as_ref() == Some(&span.start);
+        match self.spans.last_mut() {
+            Some((last, at)) if joins && *at == stage && last.end.as_ref() == Some(&span.start) => {
+                last.end = span.end
+            }
+            _ => self.spans.push((span, stage)),
+        }
+    }
+
+    /// Makes all of the fold's changes. If they take several commands, values and deletions go first, since those can be
+    /// sent any number of times.
     pub async fn replay(mut self, to: Stage, fold: &Fold) -> Result<Option<Vec<Staged>>> {
         let purged = Vec::from_iter(self.spans.iter().flat_map(|(span, _)| fold.purged(span)));
         // A listing holds only for the history that has this count.
@@ -172,7 +187,7 @@ impl Trail<'_> {
             self.count(Batch::Changes(&[], &[])).await?;
         }
         for purged in purged {
-            let mut pieces = pin!(self.ranges.export(purged, None));
+            let mut pieces = pin!(self.ranges.list(purged));
             while let Some(piece) = pieces.try_next().await? {
                 let gone = piece
                     .items
@@ -182,13 +197,23 @@ impl Trail<'_> {
                 self.write(gone.map(|item| Item { value: None, ..item })).await?;
             }
         }
-        for (span, _) in self.spans.clone() {
+        let is_small = self.spans.iter().all(|(span, _)| fold.weight(span).is_some());
+        for (span, _) in if is_small { Vec::new() } else { self.spans.clone() } {
             self.write(fold.items(&span)).await?;
         }
-        if self.has_transacted && self.steps == 0 {
+        if self.has_transacted && self.steps == 0 && !to.work().is_some_and(|it| it.has_transacted) {
             self.count(Batch::Changes(&[], &[])).await?;
         }
-        self.end(to, fold).await
+        if is_small { self.end_at_once(to, fold).await } else { self.end(to, fold).await }
+    }
+
+    /// Makes all of the fold's changes in one command for each range. It must have a [weight](Fold::weight) there.
+    pub async fn end_at_once(mut self, to: Stage, fold: &Fold) -> Result<Option<Vec<Staged>>> {
+        for keys in std::mem::take(&mut self.spans) {
+            let (items, deltas) = (Vec::from_iter(fold.items(&keys.0)), Vec::from_iter(fold.deltas(&keys.0)));
+            self.step(keys, to, Batch::Changes(&items, &deltas)).await?;
+        }
+        Ok(self.is_whole.then_some(self.spans))
     }
 }
 
@@ -215,6 +240,10 @@ mod tests {
     }
 
     impl Ranges for Unsteady {
+        fn list(&self, _: Span) -> impl Stream<Item = Result<Piece>> {
+            futures_util::stream::empty()
+        }
+
         async fn send(&self, step: RestoreStep) -> Result<Reply> {
             let (mut history, mut splits) = (self.history.borrow_mut(), self.splits.borrow_mut());
             loop {

@@ -12,6 +12,8 @@ pub const PIECE_BYTES: usize = 2 << 20;
 pub const INLINE_BYTES: usize = 32 << 10;
 /// Enough to fill a fast link to a store that takes 100 ms to answer.
 pub const PIECES_IN_FLIGHT: usize = 8;
+/// A replay fetches this many of a share's pieces at once, for the same reason.
+pub const PIECES_AHEAD: usize = 8;
 /// Room for the pieces of a beat of several terabytes, or for the cut of several million ranges.
 pub const MAX_SIGNED_BYTES: u64 = 256 << 20;
 /// Manifests are small, so reading them is all waiting.

@@ -124,6 +124,10 @@ impl Manifest {
         self.pieces().map(|piece| piece.records).fold(0, u64::saturating_add)
     }
 
+    pub fn plain_bytes(&self) -> u64 {
+        self.pieces().map(|piece| piece.plain_bytes).fold(0, u64::saturating_add)
+    }
+
     /// The id of the entry that follows its records.
     pub fn mark(&self) -> EntryId {
         EntryId { beat: self.beat, place: self.records().saturating_add(1) }

@@ -31,7 +31,7 @@ pub mod server;
 pub mod signed;
 pub mod streams;
 pub mod switch;
-mod term;
+pub(crate) mod term;
 #[cfg(test)]
 pub(crate) mod tests;
 mod verify;

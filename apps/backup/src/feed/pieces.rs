@@ -1,10 +1,13 @@
 //! Packs one share's records into pieces, and reads those of all a beat's shares back in one order.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use countersign_types::feed::{Change, Record};
 use countersign_types::{Hash, codec};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::task::JoinSet;
@@ -124,6 +127,11 @@ impl Archive {
         Ok(stored)
     }
 
+    pub async fn check_pieces(&self, manifest: &Manifest) -> Result<()> {
+        let pieces = stream::iter(manifest.pieces()).map(|piece| self.stored_piece(manifest, piece));
+        pieces.buffered(PIECES_AHEAD).try_for_each(async |_| Ok(())).await
+    }
+
     pub fn check_identities(&self, Manifest { recipients, .. }: &Manifest) -> Result<()> {
         let vault = &self.vault;
         ensure!(
@@ -133,10 +141,13 @@ impl Archive {
         Ok(())
     }
 
-    async fn decode(&self, manifest: &Manifest, piece: &Piece) -> Result<Decoded> {
+    async fn fetch(&self, manifest: &Manifest, piece: &Piece) -> Result<Decoded> {
+        self.decode(manifest, piece, self.stored_piece(manifest, piece).await?)
+    }
+
+    fn decode(&self, manifest: &Manifest, piece: &Piece, stored: Vec<u8>) -> Result<Decoded> {
         let (vault, recipients) = (&self.vault, &manifest.recipients);
         self.check_identities(manifest)?;
-        let stored = self.stored_piece(manifest, piece).await?;
         let decode = || {
             let packed = self.identities.decrypt(recipients, stored).ok()?;
             let plain =
@@ -155,9 +166,9 @@ impl Archive {
     pub async fn piece(&self, manifest: &Manifest, piece: &Piece) -> Result<Arc<Vec<Record>>> {
         let decoded = match &self.pieces {
             Some(PieceCache(cache)) => {
-                cache.get_or_insert_async(&piece.hash, self.decode(manifest, piece)).await
+                cache.get_or_insert_async(&piece.hash, self.fetch(manifest, piece)).await
             }
-            None => self.decode(manifest, piece).await,
+            None => self.fetch(manifest, piece).await,
         };
         Ok(decoded?.0)
     }
@@ -167,11 +178,13 @@ impl Archive {
         let taken = taken.iter().copied().chain(std::iter::repeat(0));
         let lane = |(share, taken): (&'a Share, u64)| Lane {
             unread: &share.pieces,
+            fetched: VecDeque::new(),
             held: Arc::default(),
             at: taken,
             taken,
         };
-        Records { archive: self, manifest, lanes: manifest.shares.iter().zip(taken).map(lane).collect() }
+        let lanes = manifest.shares.iter().zip(taken).map(lane).collect();
+        Records { archive: self, manifest, lanes, reads_ahead: false }
     }
 }
 
@@ -180,18 +193,37 @@ pub struct Records<'a> {
     archive: &'a Archive,
     manifest: &'a Manifest,
     lanes: Vec<Lane<'a>>,
+    reads_ahead: bool,
 }
 
 struct Lane<'a> {
     held: Arc<Vec<Record>>,
     /// The pieces after that one.
     unread: &'a [Piece],
+    /// The stored bytes of the first few of those.
+    fetched: VecDeque<Vec<u8>>,
     /// The next record, counted from the first that is held.
     at: u64,
     taken: u64,
 }
 
+impl Lane<'_> {
+    /// Decodes the piece before those that are unread.
+    async fn read_ahead(&mut self, archive: &Archive, manifest: &Manifest, piece: &Piece) -> Result<Decoded> {
+        if self.fetched.is_empty() {
+            let pieces = [piece].into_iter().chain(self.unread).take(PIECES_AHEAD);
+            self.fetched = try_join_all(pieces.map(|it| archive.stored_piece(manifest, it))).await?.into();
+        }
+        archive.decode(manifest, piece, self.fetched.pop_front().expect("it has just been filled"))
+    }
+}
+
 impl Records<'_> {
+    /// For a reader that will take them all, and so should not wait for the store at each piece.
+    pub fn reading_ahead(self) -> Self {
+        Self { reads_ahead: true, ..self }
+    }
+
     pub async fn next(&mut self) -> Result<Option<&Record>> {
         for lane in &mut self.lanes {
             while lane.at >= lane.held.len() as u64
@@ -200,6 +232,9 @@ impl Records<'_> {
                 lane.at -= std::mem::take(&mut lane.held).len() as u64;
                 match lane.at.checked_sub(piece.records) {
                     Some(beyond) => lane.at = beyond,
+                    None if self.reads_ahead => {
+                        lane.held = Box::pin(lane.read_ahead(self.archive, self.manifest, piece)).await?.0
+                    }
                     None => lane.held = Box::pin(self.archive.piece(self.manifest, piece)).await?,
                 }
             }

@@ -31,17 +31,17 @@ pub(super) fn run(test: impl AsyncFnOnce(Archive) -> Result<()>) {
     countersign_tools::http::run(test(open(Arc::new(InMemory::new())))).unwrap();
 }
 
-pub(super) fn open(store: Arc<dyn ObjectStore>) -> Archive {
+pub(crate) fn open(store: Arc<dyn ObjectStore>) -> Archive {
     let mut vault = Vault::open(".", &Default::default()).unwrap();
     vault.store = store;
     Archive::new(vault, Default::default())
 }
 
-pub(super) fn signer() -> Signer {
+pub(crate) fn signer() -> Signer {
     Signer { cluster: ClusterId::default(), key: countersign_credentials::generate_key() }
 }
 
-pub(super) fn record(count: u64, home: &str, change: Change) -> Record {
+pub(crate) fn record(count: u64, home: &str, change: Change) -> Record {
     Record { stamp: Stamp { beat: 0, count }, home: home.as_bytes().into(), part: 0, changes: vec![change] }
 }
 
@@ -55,7 +55,7 @@ pub(super) fn sets(numbers: std::ops::Range<u64>, width: usize) -> Vec<Record> {
 }
 
 /// The next manifest, for a beat that ends at second `beat`. The records are dealt unevenly among the shares.
-pub(super) async fn manifest(
+pub(crate) async fn manifest(
     archive: &Archive,
     term: &Term<'_>,
     beat: u64,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use countersign_testkit::{Cluster, Group, Reply, Spec, eventually, program};
+use countersign_testkit::{Cluster, Group, Reply, Reservation, Spec, eventually, program};
 use countersign_types::Span;
 use countersign_types::restore::{Restore, Stage};
 use serde_json::Value;
@@ -27,31 +27,80 @@ const UNFENCED: &str = "--allow=unfenced";
 
 /// Returns it with the options that name the archive.
 fn standby_of(source: &Cluster) -> (Cluster, [String; 2]) {
-    let (standby, backup, [feed, signer, end]) =
-        (second_cluster(2), source.scratch().join("backup"), until(source, "end"));
+    make_standby(source, second_cluster(2))
+}
+
+fn make_standby(source: &Cluster, standby: Cluster) -> (Cluster, [String; 2]) {
+    let (backup, [feed, signer, end]) = (source.scratch().join("backup"), until(source, "end"));
     assert_fails(standby.ask(&["standby", "promote", &feed, &signer]), "no standby");
     create(source, &backup, &[]).unwrap();
     restore(&standby, &backup, &[&feed, &signer, &end, "--standby"]).unwrap();
     (standby, [feed, signer])
 }
 
+fn follower(standby: &Cluster, options: &[String; 2], share: &str) -> Group {
+    let (mut group, mut command) = (Group::default(), Command::new(program("countersign")));
+    group.start(
+        command.args(["standby", "follow", "--share", share, "--dir", text(standby.dir())]).args(options),
+    );
+    group
+}
+
 /// Starts a follower, and waits until the standby has all that has been acknowledged.
 fn follow(standby: &Cluster, options: &[String; 2]) -> Group {
-    let (mut group, now_ms) = (Group::default(), unix_ms(SystemTime::now()));
-    group.start(
-        Command::new(program("countersign"))
-            .args(["standby", "follow", "--dir", text(standby.dir())])
-            .args(options),
-    );
+    let group = follower(standby, options, "1/1");
+    await_present(standby);
+    group
+}
+
+fn await_present(standby: &Cluster) {
+    let now_ms = unix_ms(SystemTime::now());
     eventually("the standby catches up", || {
         let followed_ms = standby.ask::<Value>(&["status"])?["followed_ms"].as_u64();
         (followed_ms > Some(now_ms)).then_some(()).ok_or(format!("it is at {followed_ms:?}"))
     });
-    group
 }
 
 #[test]
 fn a_standby_balances_after_its_primary_is_lost_and_takes_each_missing_payment_once() {
+    lose_the_primary(
+        |_| second_cluster(2),
+        |_, standby, options| {
+            drop(follow(standby, options));
+            let first = follow(standby, options);
+            standby.enact("split {100}");
+            let leader = Vec::from_iter(standby.locate("{100}").leader);
+            standby.kill(&leader);
+            standby.restart(&leader);
+            vec![first, follow(standby, options)]
+        },
+    );
+}
+
+#[test]
+fn so_does_one_whose_shares_were_killed_run_twice_and_left_at_different_beats() {
+    let alike = |spec: &Spec| {
+        Cluster::start_with(Spec { arguments: Vec::new(), ..spec.clone() }, Reservation::without_turn, |_| {})
+    };
+    lose_the_primary(alike, |source, standby, options| {
+        let alone = follow(standby, options);
+        let [first, second, third] = ["1/3", "2/3", "3/3"].map(|it| follower(standby, options, it));
+        await_present(standby);
+        drop((alone, first));
+        standby.enact("split {101}");
+        let [first, twin] = ["1/3", "2/3"].map(|it| follower(standby, options, it));
+        await_present(standby);
+        drop(third);
+        (0..2).for_each(|_| Consumer::new(source).catch_up());
+        vec![first, second, twin]
+    });
+}
+
+/// `start_followers` runs during payments. Its followers are still there at the promotion.
+fn lose_the_primary(
+    start: impl FnOnce(&Spec) -> Cluster,
+    start_followers: impl FnOnce(&Cluster, &mut Cluster, &[String; 2]) -> Vec<Group>,
+) {
     let splits = tempfile::NamedTempFile::new().unwrap();
     fs::write(&splits, ledger::split_keys()).unwrap();
     let spec = Spec {
@@ -61,23 +110,17 @@ fn a_standby_balances_after_its_primary_is_lost_and_takes_each_missing_payment_o
         arguments: vec!["--feeders=1".into()],
         ..Spec::default()
     };
-    let mut source = Cluster::start(spec);
+    let mut source = Cluster::start(spec.clone());
     Teller::new(source.routers(), 0).open_accounts();
     let (standby, [feed, signer], _followers) =
         with_transfers(&mut source, Teller::pay_until, |source, await_transfers| {
-            let (mut standby, options) = standby_of(source);
-            drop(follow(&standby, &options));
-            let first = follow(&standby, &options);
-            standby.enact("split {100}");
-            let leader = Vec::from_iter(standby.locate("{100}").leader);
-            standby.kill(&leader);
-            standby.restart(&leader);
-            let second = follow(&standby, &options);
+            let (mut standby, options) = make_standby(source, start(&spec));
+            let followers = start_followers(source, &mut standby, &options);
             assert!(standby.client().call(&["GET", "{000}balance"]).unwrap().asks_to_try_again());
             // For the standby, the primary is lost here.
             source.kill(&["feeder1"]);
             await_transfers();
-            (standby, options, [first, second])
+            (standby, options, followers)
         });
     let beat =
         standby.ask::<Value>(&["standby", "promote", &feed, &signer, UNFENCED]).unwrap()["until"]["beat"]
@@ -110,7 +153,6 @@ fn a_planned_switch_loses_nothing_though_a_follower_left_the_ranges_at_different
     switch_after_writes_to_one_range("{a}", "{b}");
 }
 
-/// The first range notes each beat that is begun, so only the other can be several behind.
 #[test]
 fn nor_is_anything_added_twice_if_a_follower_left_the_ranges_at_different_beats_with_the_first_ahead() {
     switch_after_writes_to_one_range("!a", "!b");
@@ -293,6 +335,33 @@ fn a_promotion_can_give_up_a_damaged_last_manifest_and_needs_no_old_one() {
         .iter()
         .for_each(|it| fs::write(it.unwrap(), "damaged").unwrap());
     promote_with_loss(&standby, &feed, &signer);
+}
+
+#[test]
+fn a_promotion_cannot_give_up_a_beat_of_a_share_that_is_ahead() {
+    let source = cluster(1, &["--feeders=1"]);
+    let ((standby, options), mut consumer) = (standby_of(&source), Consumer::new(&source));
+    consumer.catch_up();
+    let pad = hex::encode(Vec::from_iter((0..2_000).flat_map(|_| countersign_credentials::random::<32>())));
+    call(&mut source.client(), &format!("ATOMIC ADD !bank -5 ADD {{bob}} 5 SET {{bob}}pad {pad}"));
+    consumer.catch_up();
+    source.terminate(&["feeder1"]);
+    let (stages, bob) = (Stages::of(&standby), Span::prefixed(b"{bob}"));
+    let stage = || stages.advance(&stages.unfinished(), &bob, &[], None)[0].stage.followed().unwrap();
+    let (first, ahead) = (stage(), follower(&standby, &options, "2/2"));
+    eventually("the second share has the payment", || {
+        let now = stage();
+        (now.time_ms >= consumer.entries.last().unwrap().time().map_or(0, unix_ms))
+            .then_some(())
+            .ok_or(format!("it has gone from {first:?} to {now:?}"))
+    });
+    drop(ahead);
+    let ([feed, signer], pieces) = (&options, source.dir().join("feed/pieces"));
+    fs::rename(&pieces, source.scratch().join("pieces")).unwrap();
+    assert!(!is_promoted_as_advised(&standby, feed, signer), "half of the payment is open to clients");
+    fs::rename(source.scratch().join("pieces"), &pieces).unwrap();
+    standby.ask::<Value>(&["standby", "promote", feed, signer, UNFENCED]).unwrap();
+    assert_eq!(listing(&standby), listing(&source));
 }
 
 /// Expects a refusal, and then allows whatever that names.

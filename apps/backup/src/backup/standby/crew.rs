@@ -1,0 +1,79 @@
+//! Works on all of a standby's ranges at once, in several threads.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use countersign_kv::backup::weight;
+use countersign_kv::item_bytes;
+use countersign_types::Span;
+use countersign_types::command::{Piece, Reply};
+use countersign_types::restore::{Replay, RestoreId};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+
+use super::moves::Mover;
+use crate::backup::cluster::Cluster;
+use crate::backup::limits::*;
+use crate::backup::threads;
+use crate::backup::trail::{Ranges, Staged};
+
+pub struct Crew<'a> {
+    cluster: &'a Cluster,
+    restore: RestoreId,
+    pub threads: usize,
+    /// Bounds the bytes that are on their way, since there is room for very many small commands.
+    room: Semaphore,
+    /// Each holds a piece of a range in memory.
+    listings: Semaphore,
+}
+
+impl<'a> Crew<'a> {
+    pub fn new(cluster: &'a Cluster, restore: RestoreId, threads: usize) -> Self {
+        let batches = threads * REPLAYS_PER_LOAD;
+        Self {
+            cluster,
+            restore,
+            threads,
+            room: Semaphore::new(batches * BATCH_BYTES),
+            listings: Semaphore::new(batches),
+        }
+    }
+
+    pub fn mover(&self) -> Mover<'_, Self> {
+        Mover { ranges: self, restore: self.restore }
+    }
+
+    /// `work` takes a place among the ranges. Returns all that it has returned, in the order of those places.
+    pub fn each(
+        &self,
+        ranges: usize,
+        work: impl AsyncFn(Mover<'_, Self>, usize) -> Result<Vec<Staged>> + Sync,
+    ) -> Result<Vec<Staged>> {
+        let (next, done) = (AtomicUsize::new(0), Mutex::new(Vec::with_capacity(ranges)));
+        threads::for_each(&vec![(); self.threads.min(ranges)], self.threads, async |()| {
+            let places =
+                std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&it| it < ranges));
+            let work = async |place| Ok((place, work(self.mover(), place).await?));
+            let works = stream::iter(places).map(work).buffer_unordered(MOVES_AT_ONCE);
+            let own: Result<Vec<_>> = works.try_collect().await;
+            own.map(|own| done.lock().expect("no thread panics with the lock").extend(own))
+        })?;
+        let mut done = done.into_inner().expect("no thread panics with the lock");
+        done.sort_unstable_by_key(|(place, _)| *place);
+        Ok(done.into_iter().flat_map(|(_, keys)| keys).collect())
+    }
+}
+
+impl Ranges for Crew<'_> {
+    async fn replay(&self, step: Replay) -> Result<Reply> {
+        let sizes = step.items.iter().map(weight).chain(step.deltas.iter().map(|(key, _)| item_bytes(key)));
+        let _room = self.room.acquire_many(sizes.sum::<usize>().min(BATCH_BYTES) as u32).await?;
+        self.cluster.replay(step).await
+    }
+
+    fn list(&self, span: Span) -> impl Stream<Item = Result<Piece>> {
+        stream::once(self.listings.acquire())
+            .flat_map(move |turn| self.cluster.list(span.clone()).inspect(move |_| _ = &turn))
+    }
+}
