@@ -87,12 +87,17 @@ pub const RECORDS_PER_SWEEP: u64 = 32;
 pub const WINDOW_BYTES_PER_RANGE: u64 = 6 << 10;
 pub const LEAST_WINDOW_BYTES: u64 = 128 << 20;
 pub const BEATS_IN_WINDOW: u64 = 128;
+pub const FREEING_THREADS: usize = 4;
 /// Memory is reserved in these.
 pub const ROOM_UNIT: u64 = 1 << 10;
 /// A beat with more stretches is read twice: once to check it, and then so many at a time.
 pub const STRETCHES_HELD_BACK: usize = 4;
 /// For each of a standby's threads. With eight, that allows 50,000 commands a second at 20 ms each.
 pub const MOVES_AT_ONCE: usize = 128;
+/// A follower starts further routers once a pass has this many records.
+pub const RECORDS_FOR_ONE_ROUTER: u64 = 100_000;
+/// Each has a copy of the map, and a link to every node.
+pub const MAX_ROUTERS: usize = 4;
 /// Every share reads the whole archive, so more would gain nothing. A run's label has room for no more.
 pub const MAX_STANDBY_SHARES: usize = 16;
 /// A follower takes the ranges back from an undecided promotion that has changed none for this long, and twice that the next time.

@@ -49,6 +49,18 @@ pub struct Window {
     rooms: Vec<Arc<OwnedSemaphorePermit>>,
 }
 
+/// Freeing a fold takes a third as long as making it did, which the next pass must not wait for.
+impl Drop for Window {
+    fn drop(&mut self) {
+        let rooms = Arc::new(std::mem::take(&mut self.rooms));
+        let each = self.stretches.len().div_ceil(FREEING_THREADS);
+        while !self.stretches.is_empty() {
+            let freed = (self.stretches.split_off(self.stretches.len().saturating_sub(each)), rooms.clone());
+            _ = thread::Builder::new().spawn(move || drop(freed));
+        }
+    }
+}
+
 enum Read {
     /// With the beat's manifest, if they are its last.
     Stretches(Vec<Folded>, Option<Arc<Stored>>),
@@ -89,7 +101,10 @@ impl Backlog {
             let stop = Read::Stopped(Err(anyhow!("a thread that read the feed has failed")));
             let (stretches, ended) = match beat.recv().await.unwrap_or(stop) {
                 Read::Stretches(stretches, ended) => (stretches, ended),
-                Read::Stopped(stop) => return Window { end: Some(stop.map(Some)), ..window },
+                Read::Stopped(stop) => {
+                    window.end = Some(stop.map(Some));
+                    break;
+                }
             };
             // Restores in the first cluster divide the spans, which are joined again only between passes.
             let divides = stretches.iter().any(|it| it.fold.divides());

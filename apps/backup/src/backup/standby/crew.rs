@@ -1,25 +1,30 @@
 //! Works on all of a standby's ranges at once, in several threads.
 
+use std::hash::BuildHasher;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use countersign_kv::backup::weight;
 use countersign_kv::item_bytes;
-use countersign_types::Span;
+use countersign_tools::output::{note, plain};
 use countersign_types::command::{Piece, Reply};
 use countersign_types::restore::{Replay, RestoreId};
+use countersign_types::{Role, Span};
+use foldhash::fast::FixedState;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
 use super::moves::Mover;
-use crate::backup::cluster::Cluster;
+use crate::backup::cluster::{Cluster, DataAccess};
 use crate::backup::limits::*;
 use crate::backup::threads;
 use crate::backup::trail::{Ranges, Staged};
 
 pub struct Crew<'a> {
     cluster: &'a Cluster,
+    /// Further routers, once there has been too much work for one.
+    others: Option<Vec<Cluster>>,
     restore: RestoreId,
     pub threads: usize,
     /// Bounds the bytes that are on their way, since there is room for very many small commands.
@@ -33,11 +38,39 @@ impl<'a> Crew<'a> {
         let batches = threads * REPLAYS_PER_LOAD;
         Self {
             cluster,
+            others: None,
             restore,
             threads,
             room: Semaphore::new(batches * BATCH_BYTES),
             listings: Semaphore::new(batches),
         }
+    }
+
+    /// A router has one thread, which seals and encrypts all that it sends. So this starts one for every two threads.
+    pub fn add_routers(&mut self, access: &DataAccess) {
+        self.others.get_or_insert_with(|| {
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            let (wanted, started) = ((self.threads.min(cores) / 2).min(MAX_ROUTERS), Mutex::new(Vec::new()));
+            let ended = threads::for_each(&Vec::from_iter(1..wanted), wanted, async |_| {
+                let cluster = access.connect(&[Role::Router]).await?;
+                started.lock().expect("no thread panics with the lock").push(cluster);
+                Ok(())
+            });
+            if let Err(error) = ended {
+                note(format_args!(
+                    "warning: it goes on with fewer routers: {}",
+                    plain(&format!("{error:#}"))
+                ));
+            }
+            started.into_inner().expect("no thread panics with the lock")
+        });
+    }
+
+    /// A range keeps its router, which knows its leader.
+    fn router_for(&self, span: &Span) -> &Cluster {
+        let others = self.others.as_deref().unwrap_or_default();
+        let place = FixedState::default().hash_one(&span.start) as usize % (others.len() + 1);
+        others.get(place).unwrap_or(self.cluster)
     }
 
     pub fn mover(&self) -> Mover<'_, Self> {
@@ -69,7 +102,7 @@ impl Ranges for Crew<'_> {
     async fn replay(&self, step: Replay) -> Result<Reply> {
         let sizes = step.items.iter().map(weight).chain(step.deltas.iter().map(|(key, _)| item_bytes(key)));
         let _room = self.room.acquire_many(sizes.sum::<usize>().min(BATCH_BYTES) as u32).await?;
-        self.cluster.replay(step).await
+        self.router_for(&step.span).replay(step).await
     }
 
     fn list(&self, span: Span) -> impl Stream<Item = Result<Piece>> {

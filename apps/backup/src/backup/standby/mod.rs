@@ -530,16 +530,20 @@ impl Standby<'_> {
             let mut held = followed(0, &reached, if is_due { 0 } else { reached.records() });
             let (mut swept, mut records, mut spans) = (Instant::now(), 0, self.ranges.len());
             loop {
-                let window = backlog.take().await;
+                let mut window = backlog.take().await;
                 let stretches = &window.stretches[..];
                 check(&reached, stretches)?;
+                let new_records = stretches.iter().map(|it| it.to.records - it.from.records).sum::<u64>();
+                if new_records > RECORDS_FOR_ONE_ROUTER {
+                    self.crew.add_routers(&self.args.access);
+                }
                 if !stretches.is_empty() {
                     let carry = async |mover: moves::Mover<'_, _>, place: usize| {
                         mover.carry(self.ranges[place].clone(), stretches).await
                     };
                     self.ranges = self.crew.each(self.ranges.len(), carry)?;
                 }
-                records += stretches.iter().map(|it| it.to.records - it.from.records).sum::<u64>();
+                records += new_records;
                 reached = window.reached.clone().unwrap_or(reached);
                 let ended = window.reached.iter().map(|it| followed(0, it, it.records()));
                 let ends = ended.chain(stretches.last().map(|it| it.to));
@@ -560,7 +564,7 @@ impl Standby<'_> {
                     self.join_spans().await?;
                     spans = self.ranges.len();
                 }
-                if let Some(end) = window.end {
+                if let Some(end) = window.end.take() {
                     return Ok((reached, end?));
                 }
             }

@@ -50,7 +50,7 @@ async fn read(reader: &Reader<'_>, end: u64) -> Result<([i64; 2], u64, bool)> {
     reader.read((reader.archive.require(0).await?, false), Some(end), async |mut backlog| {
         let (mut sums, mut reached, mut at) = ([0; 2], 0, (0, 0));
         loop {
-            let window = backlog.take().await;
+            let mut window = backlog.take().await;
             for stretch in &window.stretches {
                 assert!(std::mem::replace(&mut at, stretch.to.position()) <= stretch.from.position());
                 assert!(stretch.fold.has_transacted);
@@ -59,8 +59,8 @@ async fn read(reader: &Reader<'_>, end: u64) -> Result<([i64; 2], u64, bool)> {
                     .deltas(&Span::default())
                     .for_each(|(key, it)| sums[usize::from(key == "z")] += it);
             }
-            reached = window.reached.map_or(reached, |it| it.number);
-            if let Some(end) = window.end {
+            reached = window.reached.take().map_or(reached, |it| it.number);
+            if let Some(end) = window.end.take() {
                 return Ok((sums, reached, matches!(end?, Some(Obstacle::Unreadable(_)))));
             }
         }
