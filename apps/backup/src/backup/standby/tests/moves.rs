@@ -271,7 +271,9 @@ fn it_goes_on_from_wherever_a_follower_of_the_last_release_died() {
             })
         });
         standby.steps_left.set(usize::MAX);
-        for end in (1..=feed.stretches.len()).filter(|end| (end + seed as usize) % 3 == 0 || end % 2 == 0) {
+        for end in
+            (1..=feed.stretches.len()).filter(|end| (end + seed as usize).is_multiple_of(3) || end % 2 == 0)
+        {
             standby.pass(&feed.stretches[..end]).unwrap();
             let is_exact = end < begun || end % 2 == 1 || standby.state().data == feed.held[end / 2];
             assert!(is_exact, "seed {seed}, after {steps} steps");
