@@ -9,7 +9,7 @@ use countersign_kv::backup::weight;
 use countersign_kv::item_bytes;
 use countersign_tools::output::{note, plain};
 use countersign_types::command::{Piece, Reply};
-use countersign_types::restore::{Replay, RestoreId};
+use countersign_types::restore::{RestoreId, RestoreStep};
 use countersign_types::{Role, Span};
 use foldhash::fast::FixedState;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -67,9 +67,9 @@ impl<'a> Crew<'a> {
     }
 
     /// A range keeps its router, which knows its leader.
-    fn router_for(&self, span: &Span) -> &Cluster {
+    fn router_for(&self, start: &[u8]) -> &Cluster {
         let others = self.others.as_deref().unwrap_or_default();
-        let place = FixedState::default().hash_one(&span.start) as usize % (others.len() + 1);
+        let place = FixedState::default().hash_one(start) as usize % (others.len() + 1);
         others.get(place).unwrap_or(self.cluster)
     }
 
@@ -99,10 +99,11 @@ impl<'a> Crew<'a> {
 }
 
 impl Ranges for Crew<'_> {
-    async fn replay(&self, step: Replay) -> Result<Reply> {
-        let sizes = step.items.iter().map(weight).chain(step.deltas.iter().map(|(key, _)| item_bytes(key)));
+    async fn send(&self, step: RestoreStep) -> Result<Reply> {
+        let deltas = if let RestoreStep::Replay(it) = &step { &it.deltas[..] } else { &[] };
+        let sizes = step.items().iter().map(weight).chain(deltas.iter().map(|(key, _)| item_bytes(key)));
         let _room = self.room.acquire_many(sizes.sum::<usize>().min(BATCH_BYTES) as u32).await?;
-        self.router_for(&step.span).replay(step).await
+        self.router_for(step.key()).send(step).await
     }
 
     fn list(&self, span: Span) -> impl Stream<Item = Result<Piece>> {

@@ -9,7 +9,7 @@ use countersign_memory::MemoryDisk;
 use countersign_types::command::{Item, Piece, Reply};
 use countersign_types::disk::{Space, Store};
 use countersign_types::feed::Change;
-use countersign_types::restore::{Closed, Followed, Replay, Restore, RestoreId, Stage};
+use countersign_types::restore::{Closed, Followed, Replay, Restore, RestoreId, RestoreStep, Stage};
 use countersign_types::{Bytes, Span};
 use futures_util::{FutureExt, Stream, stream};
 
@@ -122,7 +122,8 @@ impl Standby {
 }
 
 impl Ranges for Standby {
-    async fn replay(&self, step: Replay) -> Result<Reply> {
+    async fn send(&self, step: RestoreStep) -> Result<Reply> {
+        let RestoreStep::Replay(step) = step else { panic!("{step:?}") };
         let roll = |bound| if self.is_steady { bound - 1 } else { self.dice.borrow_mut().below(bound) };
         match roll(40) {
             0 => _ = self.splits.borrow_mut().insert(tag(roll(TAGS))),
@@ -150,7 +151,8 @@ impl Ranges for Standby {
             .data
             .into_iter()
             .filter(|((space, key), _)| *space == Space::Data && span.contains(key));
-        let items = rows.map(|((_, key), value)| Item { key, id: None, value: Some(value) }).collect();
+        let items = Vec::from_iter(rows.map(|((_, key), value)| Item { key, id: None, value: Some(value) }));
+        let items = items.iter().map(Item::view).collect();
         stream::iter([Ok(Piece { span, items, next: None })])
     }
 }
