@@ -317,9 +317,8 @@ pub trait Store: Rows {
     /// It reads nothing from the disk, except where that row has just been deleted.
     fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]);
 
-    /// Writes rows whose keys ascend within `span`. It is far cheaper than a `write` for each if nothing else in
-    /// the span has been written lately.
-    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]);
+    /// Writes rows whose keys ascend. It is far cheaper than a `write` for each if none of them has been written lately.
+    fn write_sorted(&mut self, space: Space, rows: &[(&[u8], &[u8])]);
 
     /// It has no rows yet. The call takes constant time.
     fn stage(&mut self) -> Box<dyn Staged>;

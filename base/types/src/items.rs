@@ -4,6 +4,7 @@
 
 use std::fmt;
 
+use byteview::ByteView;
 use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -100,12 +101,12 @@ impl Items {
         ItemView::each(&self.bytes).map(|(item, _)| item)
     }
 
-    /// `is_kept` gets each with its encoding. Those that stay are moved only if an earlier one goes.
+    /// Those that stay are moved only if an earlier one goes.
     #[inline]
-    pub fn retain(&mut self, mut is_kept: impl FnMut(ItemView, &[u8]) -> bool) {
+    pub fn retain(&mut self, mut is_kept: impl FnMut(ItemView) -> bool) {
         let (mut read, mut written) = (0, 0);
         while let Some((item, encoding)) = { ItemView::each(&self.bytes[read..]).next() } {
-            let (length, is_kept) = (encoding.len(), is_kept(item, encoding));
+            let (length, is_kept) = (encoding.len(), is_kept(item));
             if is_kept && written < read {
                 self.bytes.copy_within(read..read + length, written);
             }
@@ -179,10 +180,26 @@ pub struct CompressedItems {
 impl CompressedItems {
     /// `None` unless they are just as many and as long as they claim, and no longer than `most_bytes`.
     pub fn expand(&self, most_bytes: usize) -> Option<Items> {
-        let plain_bytes = Some(self.plain_bytes).filter(|&bytes| bytes <= most_bytes)?;
-        let bytes = lz4_flex::block::decompress(&self.packed, plain_bytes).ok()?;
-        let found = ItemView::each(&bytes).fold((0, 0), |(count, sum), (_, it)| (count + 1, sum + it.len()));
-        (found == (self.count, plain_bytes)).then_some(Items { count: self.count, bytes })
+        let mut bytes = (self.plain_bytes <= most_bytes).then(|| vec![0; self.plain_bytes])?;
+        self.expand_into(&mut bytes, |_| {}).then_some(Items { count: self.count, bytes })
+    }
+
+    /// The same for their encodings, one after another. It shows each to `look`.
+    #[inline]
+    pub fn encodings(&self, most_bytes: usize, look: impl FnMut(ItemView)) -> Option<Bytes> {
+        let mut bytes = (self.plain_bytes <= most_bytes).then(|| ByteView::builder(self.plain_bytes))?;
+        self.expand_into(&mut bytes, look).then(|| bytes.freeze().into())
+    }
+
+    #[inline]
+    fn expand_into(&self, bytes: &mut [u8], mut look: impl FnMut(ItemView)) -> bool {
+        let is_whole =
+            lz4_flex::block::decompress_into(&self.packed, bytes).is_ok_and(|it| it == bytes.len());
+        let add = |(count, sum), (item, encoding): (ItemView, &[u8])| {
+            look(item);
+            (count + 1, sum + encoding.len())
+        };
+        is_whole && ItemView::each(bytes).fold((0, 0), add) == (self.count, bytes.len())
     }
 }
 
@@ -211,7 +228,7 @@ mod tests {
     fn any_of_them_can_be_left_out() {
         let (mut list, mut items) = (list(), Items::from_iter(list().iter().map(Item::view)));
         list.retain(|it| it.key[4] != b'2');
-        items.retain(|it, _| it.key[4] != b'2');
+        items.retain(|it| it.key[4] != b'2');
         assert_eq!((items.len(), items.to_vec()), (39, list));
     }
 

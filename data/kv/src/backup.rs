@@ -70,13 +70,8 @@ fn item(space: Space, key: Bytes, value: Bytes) -> Option<Item> {
 }
 
 /// Where a range stores an item.
-pub(crate) fn row_of(item: &Item) -> (Space, Bytes) {
-    place_of(item.view())
-}
-
-#[inline]
-pub(crate) fn place_of(ItemView { key, id, .. }: ItemView) -> (Space, Bytes) {
-    id.map_or_else(|| (Space::Data, key.into()), |id| (Space::Once, once::key(key, id)))
+pub(crate) fn row_of(Item { key, id, .. }: &Item) -> (Space, Bytes) {
+    id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)))
 }
 
 /// The item as a restore loads it.

@@ -9,10 +9,10 @@ use std::borrow::Cow;
 
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
-use countersign_types::items::{ItemView, Items};
+use countersign_types::items::ItemView;
 use countersign_types::{Bytes, Span, codec};
 
-use crate::backup;
+use crate::once;
 
 pub struct Bulk<'a> {
     /// It has the keys of all its items.
@@ -21,10 +21,10 @@ pub struct Bulk<'a> {
     items: &'a [u8],
 }
 
-/// Each of the items must lie in `span`, and have a value.
-pub(crate) fn effect(span: &Span, items: &Items) -> Effect {
-    let key = codec::with_encoding(&(span, items.len()), Bytes::copy_from_slice);
-    Effect { space: Space::Meta, key, value: Some(items.bytes().into()) }
+/// Each of the encoded items must lie in `span`, and have a value.
+pub(crate) fn effect(span: &Span, count: usize, items: Bytes) -> Effect {
+    let key = codec::with_encoding(&(span, count), Bytes::copy_from_slice);
+    Effect { space: Space::Meta, key, value: Some(items) }
 }
 
 impl<'a> Bulk<'a> {
@@ -40,13 +40,27 @@ impl<'a> Bulk<'a> {
         codec::decode(key).ok().map(|(span, count)| Self { span, count, items })
     }
 
-    /// The rows as they are stored.
-    pub(crate) fn rows(&self) -> impl Iterator<Item = (Space, Bytes, &'a [u8])> + use<'a> {
-        ItemView::each(self.items).filter_map(|(item, _)| {
-            let (space, key) = backup::place_of(item);
-            Some((space, key, item.value?))
-        })
+    /// Lends `take` the rows as they are stored, in stretches that ascend within one space.
+    pub(crate) fn each_stretch(&self, mut take: impl FnMut(Space, &[(&[u8], &[u8])])) {
+        let (mut id_keys, mut items) = (Vec::new(), Vec::with_capacity(self.count));
+        for (ItemView { key, id, value }, _) in ItemView::each(self.items) {
+            let start = id_keys.len();
+            id.into_iter().for_each(|id| once::push_key(key, id, &mut id_keys));
+            items.push((key, id.map(|_| start..id_keys.len()), value.unwrap_or_default()));
+        }
+        for items in items.chunk_by(|(_, one, _), (_, other, _)| one.is_some() == other.is_some()) {
+            let space = if items[0].1.is_some() { Space::Once } else { Space::Data };
+            let rows =
+                items.iter().map(|(key, id, value)| (id.clone().map_or(*key, |id| &id_keys[id]), *value));
+            Vec::from_iter(rows)
+                .chunk_by(|lower, upper| lower.0 < upper.0)
+                .for_each(|rows| take(space, rows));
+        }
     }
+}
+
+pub(crate) fn effect_of(space: Space, &(key, value): &(&[u8], &[u8])) -> Effect {
+    Effect { space, key: key.into(), value: Some(value.into()) }
 }
 
 /// How many rows an entry with these effects changes.
@@ -57,6 +71,8 @@ pub fn row_count(effects: &[Effect]) -> usize {
 
 /// The same effects, with one for each row.
 pub fn spelled_out(effects: &[Effect]) -> Cow<'_, [Effect]> {
-    let effect = |(space, key, value): (_, _, &[u8])| Effect { space, key, value: Some(value.into()) };
-    Bulk::among(effects).map_or(effects.into(), |bulk| bulk.rows().map(effect).collect())
+    let Some(bulk) = Bulk::among(effects) else { return effects.into() };
+    let mut each = Vec::with_capacity(bulk.count);
+    bulk.each_stretch(|space, rows| each.extend(rows.iter().map(|row| effect_of(space, row))));
+    each.into()
 }

@@ -69,16 +69,21 @@ pub fn upkeep(id_key: &[u8], stored: &[u8], closed: &[Closed], clock: Clock) -> 
 
 /// Where `id` is kept for the group of `data_key`.
 pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
-    let group = keys::group(data_key);
     codec::with_buffer(|key| {
-        match has_zero(group) {
-            true => key.extend(escaped(group)),
-            false => key.extend_from_slice(group),
-        }
-        key.extend_from_slice(&END_OF_GROUP);
-        key.extend_from_slice(id);
+        push_key(data_key, id, key);
         key[..].into()
     })
+}
+
+#[inline]
+pub(crate) fn push_key(data_key: &[u8], id: &[u8], to: &mut Vec<u8>) {
+    let group = keys::group(data_key);
+    match has_zero(group) {
+        true => to.extend(escaped(group)),
+        false => to.extend_from_slice(group),
+    }
+    to.extend_from_slice(&END_OF_GROUP);
+    to.extend_from_slice(id);
 }
 
 /// Where an operation's id is kept, if it has one.

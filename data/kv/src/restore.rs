@@ -7,6 +7,7 @@
 use countersign_types::command::{Command, Effect, Fault, Item, Reply, Route, Value};
 use countersign_types::disk::{DiskError, Rows, Space, old_value};
 use countersign_types::feed::{BySpan, Change, Tape};
+use countersign_types::items::{ItemView, Items};
 use countersign_types::restore::{Closed, Fill, Replay, Restore, RestoreId, RestoreStep, Stage, Standing};
 use countersign_types::{Bytes, Span, codec, keys};
 
@@ -180,14 +181,20 @@ pub fn fill(
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
     let change = |span: &Span| {
-        let Some(mut items) = step.items.expand(MAX_COMMAND_BYTES) else { return Ok(Some(Fault::Malformed)) };
-        let mut are_sound = true;
-        items.retain(|item, _| {
+        let (mut are_sound, mut count) = (true, 0);
+        let look = |item: ItemView| {
             are_sound &= item.value.is_some() && check_view(item).is_ok();
-            span.contains(item.key)
-        });
-        effects.extend((are_sound && !items.is_empty()).then(|| bulk::effect(span, &items)));
-        Ok((!are_sound).then_some(Fault::Malformed))
+            count += usize::from(span.contains(item.key));
+        };
+        let Some(mut items) = step.items.encodings(MAX_COMMAND_BYTES, look).filter(|_| are_sound) else {
+            return Ok(Some(Fault::Malformed));
+        };
+        if count < step.items.count {
+            let own = ItemView::each(&items).map(|(item, _)| item).filter(|item| span.contains(item.key));
+            items = Items::from_iter(own).bytes().into();
+        }
+        effects.extend((count > 0).then(|| bulk::effect(span, count, items)));
+        Ok(None)
     };
     change_if_due((step.restore, &step.span), [step.from, step.to], closed, bounds, change)
 }

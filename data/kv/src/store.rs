@@ -2,9 +2,9 @@
 
 use countersign_types::command::Effect;
 use countersign_types::disk::{Space, Store};
-use countersign_types::{Bytes, Span, keys};
+use countersign_types::{Bytes, Span};
 
-use crate::bulk::Bulk;
+use crate::bulk::{self, Bulk};
 use crate::owns;
 use crate::snapshot::{self, List, list_key, versions};
 
@@ -43,32 +43,14 @@ pub fn store(
 
 /// Each stretch of ascending rows goes to the store whole, unless old values must be kept.
 fn store_bulk(bulk: &Bulk, (bounds, keeping): (&Span, &mut Option<u64>), to: &mut dyn Store) {
-    let (mut rows, mut stretch) = (bulk.rows().peekable(), Vec::with_capacity(bulk.count));
-    while let Some((space, key, value)) = rows.next() {
-        let goes_on = rows.peek().is_some_and(|(next_space, next, _)| *next_space == space && *next > key);
-        stretch.push((key, value));
-        if goes_on {
-            continue;
-        }
-        let row =
-            |(key, value): &(Bytes, &[u8])| Effect { space, key: key.clone(), value: Some((*value).into()) };
-        let [first, last] = [0, stretch.len() - 1].map(|at| row(&stretch[at]));
-        if stretch.len() >= LEAST_BATCH_ROWS
-            && keeping.is_none()
-            && owns(bounds, &first)
-            && owns(bounds, &last)
-        {
-            let span = Span { start: first.key, end: Some(keys::successor(&last.key)) };
-            to.write_sorted(
-                space,
-                &span,
-                &Vec::from_iter(stretch.iter().map(|(key, value)| (&key[..], *value))),
-            );
+    bulk.each_stretch(|space, rows| {
+        let [first, last] = [0, rows.len() - 1].map(|at| Effect { space, key: rows[at].0, value: None });
+        if keeping.is_none() && owns(bounds, &first) && owns(bounds, &last) {
+            to.write_sorted(space, rows);
         } else {
-            store(&Vec::from_iter(stretch.iter().map(row)), (bounds, keeping), to);
+            store(&Vec::from_iter(rows.iter().map(|row| bulk::effect_of(space, row))), (bounds, keeping), to);
         }
-        stretch.clear();
-    }
+    });
 }
 
 /// `None` unless the effects put rows in ascending order, as those of a restore do.
@@ -81,7 +63,6 @@ fn store_batch(effects: &[Effect<impl AsRef<[u8]>>], bounds: &Span, store: &mut 
         .iter()
         .filter_map(|it| Some((it.key.as_ref(), it.value.as_ref()?.as_ref())));
     let rows = Vec::from_iter(rows);
-    let span = Span { start: rows.first()?.0.into(), end: Some(keys::successor(rows.last()?.0)) };
-    store.write_sorted(space, &span, &rows);
+    store.write_sorted(space, &rows);
     Some(())
 }

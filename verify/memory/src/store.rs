@@ -380,7 +380,7 @@ impl Store for MemoryStore {
         }
     }
 
-    fn write_sorted(&mut self, space: Space, _: &Span, rows: &[(&[u8], &[u8])]) {
+    fn write_sorted(&mut self, space: Space, rows: &[(&[u8], &[u8])]) {
         rows.iter().for_each(|(key, value)| self.write(space, key, Some(value)));
     }
 

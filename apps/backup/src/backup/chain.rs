@@ -99,9 +99,8 @@ impl Chain {
                 while let Some(mut items) =
                     reader.next(|frame| self.items(manifest, stored, frame, progress)).await?
                 {
-                    items.retain(|item, encoded| {
-                        part.span.contains(item.key) && wanted.remove(&key.of(encoded))
-                    });
+                    items.retain(|item| part.span.contains(item.key));
+                    key.keep_wanted(&mut items, &mut wanted);
                     take(items).await?;
                 }
             }

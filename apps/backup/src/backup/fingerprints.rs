@@ -10,7 +10,7 @@
 use std::collections::{HashSet, VecDeque};
 
 use anyhow::Result;
-use countersign_types::items::Items;
+use countersign_types::items::{ItemView, Items};
 use countersign_types::{Bytes, Hash, SecretKey, Span, codec};
 use serde::{Deserialize, Serialize};
 
@@ -95,14 +95,24 @@ impl FingerprintKey {
 
     /// Leaves only the items that the base lacks, and returns their fingerprints. It takes the others' out of `unseen`.
     pub fn keep_new(self, items: &mut Items, unseen: &mut Fingerprints) -> Vec<Fingerprint> {
-        let mut added = Vec::with_capacity(items.len());
-        items.retain(|_, encoded| {
-            let fingerprint = self.of(encoded);
-            let is_new = !unseen.remove(&fingerprint);
-            added.extend(is_new.then_some(fingerprint));
-            is_new
-        });
-        added
+        self.sift(items, |fingerprint| !unseen.remove(fingerprint))
+    }
+
+    /// Leaves only the items that are wanted, and takes their fingerprints out.
+    pub fn keep_wanted(self, items: &mut Items, wanted: &mut Fingerprints) {
+        self.sift(items, |fingerprint| wanted.remove(fingerprint));
+    }
+
+    /// A set is far larger than the processor's cache. In a loop of their own, many searches wait for memory at once.
+    fn sift(self, items: &mut Items, is_kept: impl FnMut(&Fingerprint) -> bool) -> Vec<Fingerprint> {
+        let all = Vec::from_iter(ItemView::each(items.bytes()).map(|(_, encoded)| self.of(encoded)));
+        let verdicts = Vec::from_iter(all.iter().map(is_kept));
+        let mut each = verdicts.iter();
+        items.retain(|_| each.next() == Some(&true));
+        all.into_iter()
+            .zip(verdicts)
+            .filter_map(|(fingerprint, is_kept)| is_kept.then_some(fingerprint))
+            .collect()
     }
 }
 

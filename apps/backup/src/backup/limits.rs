@@ -19,6 +19,8 @@ pub const FINGERPRINTS_PER_FRAME: usize = 1 << 16;
 pub const CHUNK_BYTES: usize = 8 << 20;
 /// One chunk travels while the next is filled.
 pub const CHUNKS_IN_FLIGHT: usize = 2;
+/// Each read of a file goes to another thread and back.
+pub const FILE_READ_BYTES: u64 = 1 << 20;
 /// Completions are small, so reading them is all waiting.
 pub const COMPLETIONS_AT_ONCE: usize = 64;
 /// A connection that takes longer is tried afresh.

@@ -19,6 +19,7 @@ use super::closure::{self, Closure, Overtaken};
 use super::cluster::{Cluster, DataAccess};
 use super::fold::Fold;
 use super::limits::*;
+use super::manifest::Part;
 use super::origin::Origin;
 use super::packing::Batches;
 use super::progress::Progress;
@@ -390,20 +391,7 @@ impl Job {
                 let is_closed = !closure.joined(&closed, &closure::CHANGED).is_empty();
                 ensure!(is_closed || !spans.iter().any(|it| it.overlaps(&span)), Overtaken);
                 let mut trail = closure.trail(closure.own(&closed, Stage::Writing), part.has_transacted());
-                let mut batches = Batches::default();
-                let load = async |items: Items| {
-                    self.selection.pick(items.iter(), |item| {
-                        own.add(item);
-                        batches
-                            .push(ItemView { value: undated_value(item).as_deref().or(item.value), ..item });
-                    })?;
-                    for batch in std::mem::take(&mut batches.full) {
-                        self.load(&mut trail, &batch).await?;
-                    }
-                    Ok(())
-                };
-                self.chain.read(part, &progress, load).await?;
-                self.load(&mut trail, &batches.open).await?;
+                own = self.load(part, &mut trail, &progress).await?;
                 let loaded = if self.sequel.is_some() { LOADED } else { Stage::Written };
                 trail.end(loaded, &Fold::default()).await?;
             } else {
@@ -425,12 +413,38 @@ impl Job {
         Ok(count.into_inner()?)
     }
 
-    async fn load(&self, trail: &mut Trail<'_>, batch: &Items) -> Result<()> {
-        match self.cluster.rules.has(Feature::PackedRestores) {
-            true => trail.fill(batch).await,
-            // UNTIL-SIGNED: the release before knows only a replay's steps.
-            false => trail.write(batch.to_vec()).await,
-        }
+    /// It reads the next batch while one is on its way.
+    async fn load(&self, part: &Part, trail: &mut Trail<'_>, progress: &Progress) -> Result<Count> {
+        let (ready, mut unsent) = tokio::sync::mpsc::channel(1);
+        let reading = async move {
+            let (mut batches, mut count) = (Batches::default(), Count::default());
+            let gather = async |items: Items| {
+                self.selection.pick(items.iter(), |item| {
+                    count.add(item);
+                    batches.push(ItemView { value: undated_value(item).as_deref().or(item.value), ..item });
+                })?;
+                for batch in std::mem::take(&mut batches.full) {
+                    ready.send(batch).await?;
+                    // So that it leaves before the next is read.
+                    tokio::task::yield_now().await;
+                }
+                Ok(())
+            };
+            self.chain.read(part, progress, gather).await?;
+            ready.send(batches.open).await?;
+            Ok(count)
+        };
+        let sending = async {
+            while let Some(batch) = unsent.recv().await {
+                match self.cluster.rules.has(Feature::PackedRestores) {
+                    true => trail.fill(&batch).await?,
+                    // UNTIL-SIGNED: the release before knows only a replay's steps.
+                    false => trail.write(batch.to_vec()).await?,
+                }
+            }
+            anyhow::Ok(())
+        };
+        futures_util::try_join!(sending, reading).map(|((), count)| count)
     }
 
     /// Asking a large cluster's ranges one after another would take minutes.

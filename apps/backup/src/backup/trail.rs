@@ -59,7 +59,7 @@ impl Batch<'_> {
             }
             Self::Backup(items) => {
                 let mut items = items.clone();
-                items.retain(|item, _| span.contains(item.key));
+                items.retain(|item| span.contains(item.key));
                 RestoreStep::Fill(Fill { restore, span, from, to, items: items.compress() })
             }
         }

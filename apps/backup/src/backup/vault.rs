@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
+use std::fs::File;
 use std::future::ready;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -19,8 +21,8 @@ use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    RetryError, StaticCredentialProvider,
+    BackoffConfig, ClientOptions, GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, RetryConfig, RetryError, StaticCredentialProvider,
 };
 use reqwest::Url;
 
@@ -135,13 +137,7 @@ impl Vault {
         let Some(object) = persist(get).await.with_context(|| self.unreadable(name))? else {
             return Ok(None);
         };
-        Ok(Some(Download {
-            vault: self,
-            name,
-            bytes: object.meta.size,
-            offset: 0,
-            body: object.into_stream(),
-        }))
+        Ok(Some(Download { vault: self, name, bytes: object.meta.size, offset: 0, body: body(object) }))
     }
 
     /// The names of the objects in a folder. Some stores list a new object only after a while.
@@ -263,13 +259,33 @@ impl Download<'_> {
         if !matches!(chunk, Ok(Some(_))) {
             let rest = GetOptions { range: Some((self.offset..self.bytes).into()), ..GetOptions::default() };
             let found = persist(async || Ok(vault.store.get_opts(&name.into(), rest.clone()).await?)).await;
-            self.body = found.with_context(|| vault.unreadable(name))?.into_stream();
+            self.body = body(found.with_context(|| vault.unreadable(name))?);
             chunk = self.body.try_next().await;
         }
         let chunk = chunk.with_context(|| vault.unreadable(name))?.with_context(|| vault.unreadable(name))?;
         self.offset += chunk.len() as u64;
         Ok(Some(chunk))
     }
+}
+
+/// The library would read a file 8 KiB at a time, each in another thread.
+fn body(object: GetResult) -> BoxStream<'static, object_store::Result<Bytes>> {
+    let GetResultPayload::File(file, _) = object.payload else { return object.into_stream() };
+    let next = async |(file, unread): (File, Range<u64>)| {
+        if unread.is_empty() {
+            return Ok(None);
+        }
+        let read = move || {
+            let mut chunk = vec![0; FILE_READ_BYTES.min(unread.end - unread.start) as usize];
+            file.read_exact_at(&mut chunk, unread.start)?;
+            let unread = unread.start + chunk.len() as u64..unread.end;
+            std::io::Result::Ok(Some((chunk.into(), (file, unread))))
+        };
+        let failed =
+            |error: std::io::Error| object_store::Error::Generic { store: "folder", source: error.into() };
+        tokio::task::spawn_blocking(read).await.map_err(|error| failed(error.into()))?.map_err(failed)
+    };
+    stream::try_unfold((file, object.range), next).boxed()
 }
 
 /// A place as a path, which ends in the backup's own name.

@@ -166,13 +166,13 @@ impl Store for WithLocks {
         }
     }
 
-    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) {
+    fn write_sorted(&mut self, space: Space, rows: &[(&[u8], &[u8])]) {
         if space == Space::Locks {
             for &(key, value) in rows {
                 self.rows.insert(key.into(), Row { value: value.into(), is_stored: true });
             }
         }
-        self.store.write_sorted(space, span, rows);
+        self.store.write_sorted(space, rows);
     }
 
     fn stage(&mut self) -> Box<dyn Staged> {

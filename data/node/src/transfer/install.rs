@@ -160,7 +160,7 @@ impl Difference {
         let replaced = self.replaced.into_iter().filter(|(key, _)| is_replaced(key));
         out.given_up.extend(replaced.map(|(key, held)| GivenUp::Row(Cursor { space, key }, held)));
         budgets.charge(Class::Upkeep, self.work);
-        store.write_sorted(self.space, &self.span, &countersign_types::disk::lent(&self.rows));
+        store.write_sorted(self.space, &countersign_types::disk::lent(&self.rows));
         self.stale.iter().for_each(|key| store.write(self.space, key, None));
     }
 }

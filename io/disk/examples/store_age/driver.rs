@@ -144,11 +144,7 @@ impl Driver {
                 (self.ledger.range_rows.min(first + PIECE_ROWS), |number| self.ledger.account(range, number));
             let rows: Vec<_> =
                 (first..end).map(account).map(|row| (row.key(), row.value(self.is_text))).collect();
-            self.store.write_sorted(
-                Space::Data,
-                &account(first).span_to(account(end)),
-                &countersign_types::disk::lent(&rows),
-            );
+            self.store.write_sorted(Space::Data, &countersign_types::disk::lent(&rows));
             self.given_bytes += (end - first) * ROW_BYTES;
             self.wait_for_room()?;
         }

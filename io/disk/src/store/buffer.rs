@@ -5,33 +5,30 @@
 use byteview::ByteView;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Millis, Span};
-use imbl::OrdMap;
 
+use super::batches::{Batch, Batches};
 use super::cutoffs::Cutoffs;
 use super::deferred::Deferred;
 use super::erased::{Erased, Stamp};
 use super::key::Key;
 use super::linked::{Linked, StagedTables};
 use super::log::Log;
-use super::merge::{Source, or_failed};
+use super::merge::{Source, merged, or_failed};
 use super::table::Entry;
 
 /// What a span weighs besides its bounds.
 const SPAN_BYTES: usize = 256;
 /// A deleted span cuts a piece in several runs, and the manifest lists each new piece with twice a span's bounds.
 const CUT_PER_SPAN: usize = 8;
-/// A smaller copy is not worth a look at the gap after it.
-const LEAST_BRIDGED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
 pub struct Buffer {
     pub rows: Log,
+    pub batches: Batches,
     pub erased: Erased,
     pub cutoffs: Cutoffs,
     pub deferred: Deferred,
     pub linked: Linked,
-    /// The spans that were copied here in bulk, by their starts, with their ends and their rows' weights.
-    copied: OrdMap<(Space, Bytes), (Option<Bytes>, usize)>,
     span_bytes: usize,
     /// About what its checkpoint must write besides: old values that it has only noted, and cuts in the manifest.
     pub owed_bytes: usize,
@@ -44,7 +41,7 @@ impl Buffer {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.rows.bytes + self.deferred.notes.bytes + self.span_bytes
+        self.rows.bytes + self.batches.bytes() + self.deferred.notes.bytes + self.span_bytes
     }
 
     /// About what its checkpoint has to write.
@@ -52,11 +49,12 @@ impl Buffer {
         self.bytes() + self.owed_bytes
     }
 
-    /// A buffer that reads alike within these spans, and has no other row. No span may be empty.
+    /// A buffer that reads alike within these spans, and has few other rows. No span may be empty.
     pub fn within(&self, spans: &[(Space, Span)]) -> Self {
         let [rows, notes] = [&self.rows, &self.deferred.notes].map(|log| log.within(spans.iter()));
         Self {
             rows,
+            batches: self.batches.within(spans),
             deferred: Deferred { notes },
             erased: self.erased.clone(),
             cutoffs: self.cutoffs.clone(),
@@ -93,28 +91,30 @@ impl Buffer {
         }
     }
 
-    pub fn put_copied<'a>(
-        &mut self,
-        space: Space,
-        span: &Span,
-        rows: impl Iterator<Item = (Key<'a>, &'a [u8])>,
-    ) {
-        let before = self.rows.bytes;
-        for (key, value) in rows {
-            if self.rows.push(key, Some(value), self.erased.now()) {
+    /// The rows, with their keys, must ascend within one space. All earlier ones must be filed.
+    pub fn put_sorted(&mut self, keys: &[Key<'_>], rows: &[(&[u8], &[u8])]) {
+        let Some(&Key { space, .. }) = keys.first() else { return };
+        let is_new = |key: &Key| self.rows.get(*key).is_none() && !self.deferred.holds(*key);
+        let is_apart = |batch: &Batch| {
+            self.batches.overlapping(space, &batch.span()).is_empty() && keys.iter().all(is_new)
+        };
+        if let Some(batch) = Batch::new(rows, self.erased.now()).filter(is_apart) {
+            return self.batches.add(space, batch.into());
+        }
+        for (key, (_, value)) in keys.iter().zip(rows) {
+            if self.rows.push(*key, Some(value), self.erased.now()) {
                 self.rows.file();
             }
         }
         self.rows.file();
-        self.span_bytes += weight(span);
-        let end = span.end.as_deref().map(Bytes::copy_from_slice);
-        self.copied.insert((space, Bytes::copy_from_slice(&span.start)), (end, self.rows.bytes - before));
     }
 
     /// The key's value or its deletion, if the buffer has either.
     #[inline]
     pub fn get(&self, key: Key<'_>) -> Option<Option<ByteView>> {
-        let found = self.rows.get(key).map(|place| self.rows.entry(place));
+        let found = self.rows.get(key).map(|place| self.rows.entry(place)).or_else(|| {
+            self.batches.get(key.space, key.bytes).map(|(value, stamp)| entry((key.bytes, value, stamp)))
+        });
         match self.erased.hides(key.space, key.bytes, found.as_ref().map_or(0, |(_, stamp)| *stamp)) {
             true => Some(None),
             false => found.map(|row| self.spare(key.space, row).value),
@@ -122,35 +122,32 @@ impl Buffer {
     }
 
     /// Rows in deleted spans show as tombstones. The span must not be empty.
-    pub fn scan(&self, what: (Space, &Span, bool), may_wait: bool) -> Source<'_> {
-        let space = what.0;
-        let unless_erased = move |place| match self.rows.entry(place) {
-            (entry, stamp) if self.erased.hides(space, entry.key(), stamp) => {
-                Ok(Entry { value: None, ..entry })
-            }
-            row => Ok(self.spare(space, row)),
-        };
-        or_failed(self.rows.scan(what, may_wait).map(|places| places.map(unless_erased)))
+    pub fn scan(&self, what @ (space, _, reverse): (Space, &Span, bool), may_wait: bool) -> Source<'_> {
+        let single = self.scan_log(what, may_wait);
+        let Some(batched) = self.batches.scan(what) else { return single };
+        merged(
+            [Box::new(batched.map(move |row| Ok(self.unless_deleted(space, entry(row))))), single],
+            reverse,
+        )
     }
 
-    /// The spans that neighbouring copies fill, in order, where those weigh at least `least_bytes`. An image's pieces adjoin.
-    /// Between a restore's batches there are gaps, which count for nothing if `is_vacant` says so.
-    pub fn stretches(&self, space: Space, least_bytes: usize, is_vacant: impl Fn(Span) -> bool) -> Vec<Span> {
-        let copied: Vec<_> = self.copied.iter().filter(|((of, _), _)| *of == space).collect();
-        copied
-            .chunk_by(|(_, (end, bytes)), ((_, start), _)| {
-                let gap = |end: &Bytes| Span { start: end.clone(), end: Some(start.clone()) };
-                let is_bridged =
-                    |end: &Bytes| end < start && *bytes >= LEAST_BRIDGED_BYTES && is_vacant(gap(end));
-                end.as_ref().is_some_and(|end| end == start || is_bridged(end))
-            })
-            .filter(|stretch| stretch.iter().map(|(_, (_, bytes))| bytes).sum::<usize>() >= least_bytes)
-            .map(|stretch| Span {
-                start: stretch[0].0.1.clone(),
-                end: stretch[stretch.len() - 1].1.0.clone(),
-            })
-            .collect()
+    /// The same without the batches.
+    pub fn scan_log(&self, what @ (space, ..): (Space, &Span, bool), may_wait: bool) -> Source<'_> {
+        let row = move |place| Ok(self.unless_deleted(space, self.rows.entry(place)));
+        or_failed(self.rows.scan(what, may_wait).map(|places| places.map(row)))
     }
+
+    #[inline]
+    fn unless_deleted(&self, space: Space, row: (Entry, Stamp)) -> Entry {
+        match row {
+            (entry, stamp) if self.erased.hides(space, entry.key(), stamp) => Entry { value: None, ..entry },
+            row => self.spare(space, row),
+        }
+    }
+}
+
+fn entry((key, value, stamp): (&[u8], &[u8], Stamp)) -> (Entry, Stamp) {
+    (Entry { key: key.into(), value: Some(ByteView::new(value)) }, stamp)
 }
 
 fn weight(span: &Span) -> usize {

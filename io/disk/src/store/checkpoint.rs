@@ -1,12 +1,15 @@
 //! The thread that turns frozen buffers into runs. Between them it watches the free space.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::{io, mem};
 
 use countersign_types::Span;
 use countersign_types::disk::Space;
 
+use super::batches::Batch;
+use super::buffer::Buffer;
 use super::deferred;
 use super::manifest::SPACES;
 use super::merge::Merged;
@@ -56,7 +59,10 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
 pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io::Result<()> {
     let sweep = shared.version().cutoffs.latest + u64::from(frozen.buffer.cutoffs.latest > 0);
-    let write_space = |space| shared.persist(stop, || write_run(shared, frozen, space, sweep));
+    let write_space = |space| {
+        let batches = shared.persist(stop, || write_batches(shared, &frozen.buffer, space, sweep))?;
+        Ok([batches, shared.persist(stop, || write_run(shared, frozen, space, sweep))?])
+    };
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));
     let _reshaping = erased.iter().any(|spans| !spans.is_empty()).then(|| shared.reshape());
@@ -67,8 +73,8 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
         for (runs, spans) in version.spaces.iter_mut().zip(&erased) {
             runs.iter_mut().for_each(|run| spans.iter().for_each(|span| run.replace(span, Vec::new())));
         }
-        for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
-            runs.push(run);
+        for (runs, new) in version.spaces.iter_mut().zip(runs) {
+            runs.extend(new.into_iter().filter(|run| !run.0.is_empty()));
         }
         version.cutoffs.absorb(&frozen.buffer.cutoffs, sweep, &erased[Space::Once as usize]);
         if frozen.settles_damage {
@@ -82,17 +88,41 @@ pub fn write(shared: &Shared, frozen: &Frozen, kind: Commit, stop: &Stop) -> io:
     Ok(())
 }
 
-/// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).
-fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::Result<Run> {
-    let stretches = {
-        let (version, uncached) = (shared.version(), shared.tables.uncached());
-        let runs = &version.spaces[space as usize];
-        let is_vacant =
-            |gap: Span| runs.iter().all(|run| run.scan(&uncached, gap.clone(), false).next().is_none());
-        frozen.buffer.stretches(space, shared.least_table_bytes() as usize, is_vacant)
+/// A long stretch of batches gets tables of its own, so that they can [sink](super::sink). A gap ends it only if a run has
+/// a key there.
+fn write_batches(shared: &Shared, buffer: &Buffer, space: Space, sweep: u64) -> io::Result<Run> {
+    let (version, uncached) = (shared.version(), shared.tables.uncached());
+    let adjoin = |lower: &&Arc<Batch>, upper: &&Arc<Batch>| {
+        let gap = Span { start: lower.span().end.unwrap_or_default(), end: Some(upper.first_key().into()) };
+        let is_vacant = |run: &Run| run.scan(&uncached, gap.clone(), false).next().is_none();
+        gap.is_empty() || version.spaces[space as usize].iter().all(is_vacant)
     };
-    let mut cuts =
-        stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
+    let batches = buffer.batches.overlapping(space, &Span::default());
+    let stretches = Vec::from_iter(batches.chunk_by(adjoin));
+    // It would keep the tables that merges replace meanwhile.
+    drop(version);
+    let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
+    writer.sweep = sweep;
+    for stretch in stretches {
+        let is_long = stretch.iter().map(|it| it.weight() as u64).sum::<u64>() >= shared.least_table_bytes();
+        if mem::replace(&mut writer.is_copied, is_long) || is_long {
+            writer.end_table()?;
+        }
+        for batch in stretch {
+            for (key, value) in batch.rows().filter(|(key, _)| !buffer.erased.hides(space, key, batch.stamp))
+            {
+                let is_id = space == Space::Once;
+                writer.add((
+                    key,
+                    if is_id { buffer.cutoffs.spare(key, batch.stamp, Some(value)) } else { Some(value) },
+                ))?;
+            }
+        }
+    }
+    writer.keep()
+}
+
+fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::Result<Run> {
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     writer.sweep = sweep;
     let buffered_bytes = || shared.buffered_bytes.load(Ordering::Relaxed);
@@ -101,21 +131,17 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::
     let version = (space == Space::Past).then(|| shared.version());
     let owed = version.as_ref().map(|version| deferred::settle(&frozen.buffer, version, &shared.tables));
     for entry in Merged::new(
-        owed.into_iter().chain([frozen.buffer.scan((space, &Span::default(), false), true)]),
+        owed.into_iter().chain([frozen.buffer.scan_log((space, &Span::default(), false), true)]),
         false,
     )? {
         let entry = entry?;
-        while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
-            writer.end_table()?;
-            writer.is_copied = !writer.is_copied;
-        }
         if entry.value.is_none() && frozen.buffer.erased.hides(space, entry.key(), 0) {
             continue;
         }
         writer.add(entry.row())?;
-        // Copied rows were paced as they came in. Others must be written before the next buffer is half full.
+        // They must be written before the next buffer is half full.
         let may_gain_bytes = writer.written_bytes / 2 + shared.table_bytes / 8;
-        let is_urgent = || writer.is_copied || buffered_bytes() > may_gain_bytes || is_awaited();
+        let is_urgent = || buffered_bytes() > may_gain_bytes || is_awaited();
         rest.take_if_due(writer.written_bytes, is_urgent);
     }
     writer.keep()

@@ -10,6 +10,7 @@
 //! Rows become durable only through a checkpoint, which freezes the whole buffer at once, with any tables [`linked`] to it. That is why a crash
 //! leaves exactly the state at one checkpoint.
 
+mod batches;
 mod buffer;
 mod cache;
 mod checkpoint;
@@ -539,7 +540,7 @@ impl Store for DirStore {
         }
     }
 
-    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) {
+    fn write_sorted(&mut self, space: Space, rows: &[(&[u8], &[u8])]) {
         let keys = || rows.iter().map(|(key, _)| *key);
         assert!(keys().is_sorted_by(|lower, upper| lower < upper), "the keys do not ascend");
         if rows.is_empty() || !keys().all(|key| self.fits(key)) {
@@ -555,7 +556,7 @@ impl Store for DirStore {
         for (key, (_, value)) in keys.iter().zip(rows) {
             self.tails.note_write(&mut self.cache, *key, Some(value));
         }
-        self.buffer.put_copied(space, span, keys.into_iter().zip(rows.iter().map(|(_, value)| *value)));
+        self.buffer.put_sorted(&keys, rows);
     }
 
     fn stage(&mut self) -> Box<dyn Staged> {
@@ -687,7 +688,8 @@ impl Store for DirStore {
     fn usage(&self) -> Usage {
         let view = self.shared.view();
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
-        let keys = view.version.keys + buffers.clone().map(|buffer| buffer.rows.keys).sum::<u64>();
+        let keys = view.version.keys
+            + buffers.clone().map(|buffer| buffer.rows.keys + buffer.batches.keys()).sum::<u64>();
         let buffered_bytes = buffers.clone().map(|buffer| buffer.bytes() as u64).sum::<u64>();
         let linked = buffers.flat_map(|buffer| buffer.linked.tables()).map(|table| &table.facts);
         let keys = keys + linked.clone().filter(|it| it.space == Space::Data).map(|it| it.rows).sum::<u64>();

@@ -8,6 +8,7 @@ mod kill;
 mod machine;
 mod plain;
 mod sample;
+mod store_batches;
 mod store_bounds;
 mod store_faults;
 mod store_ledger;
@@ -218,7 +219,7 @@ fn a_lookup_leaves_its_rows_cached_and_never_stale() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = open_node(disk(dir.path()), Options::default(), Arc::new(|| ())).unwrap().1;
     let rows: Vec<_> = (0..4).map(|number| (key(number), Bytes::from("old"))).collect();
-    store.write_sorted(Space::Data, &Span::default(), &countersign_types::disk::lent(&rows));
+    store.write_sorted(Space::Data, &countersign_types::disk::lent(&rows));
     checkpoint(&mut store);
     let look_up = |store: &mut DirStore, number| {
         let job = move |rows: &mut dyn Rows| Box::new(rows.get(Space::Data, &key(number)).is_ok()) as _;

@@ -50,7 +50,7 @@ fn compare_with_model(seed: u64) {
             match choice {
                 0..200 => store.write(Space::Data, &key, Some(&value)),
                 200..280 => store.write(Space::Data, &key, None),
-                280..300 => store.write_sorted(Space::Data, &Span::prefixed(&key), &[(&key, &value)]),
+                280..300 => store.write_sorted(Space::Data, &[(&key, &value)]),
                 300..303 => store.delete_span([Space::Data, Space::Once, Space::Past][choice - 300], &span),
                 303..320 => store.delete_older(&span, date_ms),
                 320..360 => store.keep_old(Space::Once, &key, &record(tag, step)),
@@ -99,7 +99,7 @@ fn a_tag_that_was_listed_or_is_absent_is_listed_without_the_tables() {
     let mut store = open_store(dir.path());
     let rows =
         Vec::from_iter([1, 3].into_iter().flat_map(|tag| (0..20).map(move |at| (record(tag, at), dated(0)))));
-    store.write_sorted(Space::Data, &Span::default(), &countersign_types::disk::lent(&rows));
+    store.write_sorted(Space::Data, &countersign_types::disk::lent(&rows));
     checkpoint(&mut store);
     list_in_background(&mut store, Span::prefixed(b"{1}"), 5);
     assert!(job_result::<bool>(&mut store));

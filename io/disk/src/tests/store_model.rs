@@ -2,7 +2,6 @@
 
 use countersign_memory::MemoryDisk;
 use countersign_types::disk::{Frozen, Pressure, Queue};
-use countersign_types::keys::successor;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -182,12 +181,9 @@ fn compare_with_model(seed: u64) {
                 let rows: Vec<(Bytes, Bytes)> =
                     rows.into_iter().map(|(key, value)| (key, value.into())).collect();
                 for piece in rows.chunk_by(|_, _| random.random_bool(0.99)) {
-                    let following = rows.iter().find(|row| row.0 > piece[piece.len() - 1].0);
-                    let end = following.map_or(successor(&rows[599].0), |row| row.0.clone());
-                    let span = Span { start: piece[0].0.clone(), end: Some(end) };
                     for store in [&mut store as &mut dyn Store, &mut model] {
                         if arrives {
-                            store.write_sorted(space, &span, &countersign_types::disk::lent(piece));
+                            store.write_sorted(space, &countersign_types::disk::lent(piece));
                         } else {
                             piece.iter().for_each(|(key, _)| store.put(space, key.clone(), None));
                         }
@@ -355,11 +351,7 @@ fn a_copied_range_is_written_once() {
     for first in (100_000..110_000).step_by(500) {
         let rows: Vec<_> =
             (first..first + 500).map(|number| (key(number), noise(random, 200).into())).collect();
-        store.write_sorted(
-            Space::Data,
-            &Span { start: key(first), end: Some(key(first + 500)) },
-            &countersign_types::disk::lent(&rows),
-        );
+        store.write_sorted(Space::Data, &countersign_types::disk::lent(&rows));
         store.put(Space::Data, key(first - 250), Some("changed".into()));
         let before = tables();
         checkpoint(&mut store);

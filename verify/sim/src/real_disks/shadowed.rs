@@ -228,7 +228,7 @@ impl Store for Shadowed {
     forward! { to both:
         fn write(space: Space, key: &[u8], value: Option<&[u8]>);
         fn keep_old(space: Space, key: &[u8], under: &[u8]);
-        fn write_sorted(space: Space, span: &Span, rows: &[(&[u8], &[u8])]);
+        fn write_sorted(space: Space, rows: &[(&[u8], &[u8])]);
         fn delete_span(space: Space, span: &Span);
         fn delete_older(span: &Span, before_ms: Millis);
     }
