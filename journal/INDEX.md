@@ -261,7 +261,7 @@
 ## Decisions: trust
 
 - [A learner applies only what two voters have passed](decisions/a-learner-follows-two-voters.md). A learner that applied entries on voters' notes could be misled, and then misled voters. Taking that away closed two losses, and deleted a special case. The two that it left were mended later: the listing's end and the release.
-- [A voter signs where its log ends](decisions/disclaimers.md). A leader that returns with an unsent entry no longer waits for the voter that replaced it. What a liar could do with that voter's signature, and the three rules that stop it.
+- [A voter signs where its log ends](decisions/affidavits.md). A leader that returns with an unsent entry no longer waits for the voter that replaced it. What a liar could do with that voter's signature, and the three rules that stop it.
 - [Any two sets of approvers that let a node go on must meet](decisions/quorums-that-meet.md). Failover needs three approvers, or the two that a site's loss leaves. It no longer works without them, and a liar beside a cut link loses nothing.
 - [A copy remembers how far it has spoken ahead of its disk](decisions/speaking-ahead-of-the-disk.md). A term or a note that a crash took could hide the next start's deposits. Three cures cost service or broke something, and the fourth is a line on the page.
 - [Where a node's key ends](decisions/where-a-nodes-key-ends.md). At the block that replaces it, with no time of grace. Why a router's key still has 10 s.

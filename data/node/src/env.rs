@@ -11,7 +11,7 @@ use countersign_types::disk::{Lsn, Queue, Store};
 use countersign_types::order::{Seat, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::health::Isolation;
-use countersign_types::wire::history::{Bond, Deposit, Disclaimer};
+use countersign_types::wire::history::{Affidavit, Bond, Deposit};
 use countersign_types::wire::raft::{Position, Term};
 use countersign_types::{
     CopyId, Feature, Limits, Millis, Now, ProcessId, RangeId, Role, Signed, Span, Standing, Version,
@@ -323,19 +323,19 @@ impl Environment for Env {
         self.peers.alone.is_any_out() || !self.local.notebook.is_empty()
     }
 
-    fn disclaim(
+    fn swear(
         &self,
         (range, copy): (RangeId, CopyId),
         term: Term,
         last: Position,
-    ) -> Option<Signed<Disclaimer>> {
-        let disclaimer = Disclaimer { range, copy, start: self.starts.saved.history.first_id(), term, last };
-        self.chain.charter().has(Feature::Disclaimers).then(|| self.chain.identity().sign(disclaimer))
+    ) -> Option<Signed<Affidavit>> {
+        let affidavit = Affidavit { range, copy, start: self.starts.saved.history.first_id(), term, last };
+        self.chain.charter().has(Feature::Affidavits).then(|| self.chain.identity().sign(affidavit))
     }
 
-    fn is_standing(&self, disclaimer: &Signed<Disclaimer>) -> bool {
-        self.starts.counts(disclaimer.signer, disclaimer.value.start)
-            && disclaimer.is_authentic(&self.chain.identity().cluster, self.chain.charter())
+    fn is_standing(&self, affidavit: &Signed<Affidavit>) -> bool {
+        self.starts.counts(affidavit.signer, affidavit.value.start)
+            && affidavit.is_authentic(&self.chain.identity().cluster, self.chain.charter())
     }
 
     fn knows_of_start(&self, node: ProcessId) -> bool {

@@ -16,7 +16,7 @@
 //! their hash. What is applied cannot be taken back, and a split, a merge or a move would carry it out of the debt's reach.
 //!
 //! The owner keeps what the log lacks of this through a restart. After a start a copy *meets* each other copy, by the same question that asks for a note.
-//! Until then it passes nothing without that copy, and drops none of its log that the other has not *disclaimed*. If the other has
+//! Until then it passes nothing without that copy, and drops none of its log that the other has not denied in an *affidavit*. If the other has
 //! noted more for it than its disk still has, it *recalls* that as a debt of its own.
 //!
 //! So two honest copies back one history, whichever of them fails when.
@@ -174,7 +174,7 @@ pub(crate) struct Accounts {
     pub turning_point: Option<Index>,
     /// Its log is as it was at its start through here, which is the doubt of each new account.
     pub inherited: Index,
-    /// No disclaimer ends a doubt through here. An earlier start had relied on these entries, or promised later ones.
+    /// No affidavit ends a doubt through here. An earlier start had relied on these entries, or promised later ones.
     pub relied_on: Index,
     /// The term in which operators last revoked a member, or let the range go on without what a disk has lost.
     pub pardoned_in: Option<Term>,

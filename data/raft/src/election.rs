@@ -10,7 +10,7 @@
 //!    since only then does it know all that earlier leaders committed.
 
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::history::Disclaimer;
+use countersign_types::wire::history::Affidavit;
 use countersign_types::wire::raft::Position;
 use countersign_types::{Millis, ProcessId, Signed};
 use smallvec::SmallVec;
@@ -25,19 +25,19 @@ use crate::state::State;
 pub(crate) struct Ballot {
     pub pre_vote: bool,
     votes: SmallVec<[ProcessId; 4]>,
-    pub disclaimers: Vec<Signed<Disclaimer>>,
+    pub affidavits: Vec<Signed<Affidavit>>,
 }
 
 impl Ballot {
     pub fn new(candidate: ProcessId, pre_vote: bool) -> Self {
-        Self { pre_vote, votes: SmallVec::from_slice(&[candidate]), disclaimers: Vec::new() }
+        Self { pre_vote, votes: SmallVec::from_slice(&[candidate]), affidavits: Vec::new() }
     }
 
-    /// Keeps one disclaimer of each voter. Whoever comes to need one checks it.
-    pub fn note(&mut self, from: Seat, disclaimer: Signed<Disclaimer>, shape: &Shape) {
-        let is_new = self.disclaimers.iter().all(|it| it.signer != from.node);
-        if disclaimer.signer == from.node && shape.voters.contains(&from) && is_new {
-            self.disclaimers.push(disclaimer);
+    /// Keeps one affidavit of each voter. Whoever comes to need one checks it.
+    pub fn note(&mut self, from: Seat, affidavit: Signed<Affidavit>, shape: &Shape) {
+        let is_new = self.affidavits.iter().all(|it| it.signer != from.node);
+        if affidavit.signer == from.node && shape.voters.contains(&from) && is_new {
+            self.affidavits.push(affidavit);
         }
     }
 

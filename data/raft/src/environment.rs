@@ -1,7 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::history::{Bond, Deposit, Disclaimer};
+use countersign_types::wire::history::{Affidavit, Bond, Deposit};
 use countersign_types::wire::raft::{Index, Link, Memory, Position, RaftMessage, Slice, SliceView, Term};
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed, Version};
 
@@ -43,13 +43,13 @@ pub trait Environment {
         false
     }
 
-    /// Signs that the copy's log ends at `last` in this term, if the cluster has disclaimers.
-    fn disclaim(&self, _copy: (RangeId, CopyId), _term: Term, _last: Position) -> Option<Signed<Disclaimer>> {
+    /// Signs that the copy's log ends at `last` in this term, if the cluster has affidavits.
+    fn swear(&self, _copy: (RangeId, CopyId), _term: Term, _last: Position) -> Option<Signed<Affidavit>> {
         None
     }
 
     /// Whether it is authentic, and no later start of its signer has been listened to, before this node's own start or since.
-    fn is_standing(&self, _disclaimer: &Signed<Disclaimer>) -> bool {
+    fn is_standing(&self, _affidavit: &Signed<Affidavit>) -> bool {
         false
     }
 

@@ -1,7 +1,7 @@
 //! One copy's roles, and what takes it from one to another.
 
+mod affidavits;
 mod deposits;
-mod disclaimers;
 mod elections;
 mod following;
 mod images;
@@ -394,12 +394,12 @@ impl<C: Change> Raft<C> {
             Rejected { after, hint } if let Role::Leader(leader) = &mut self.role => {
                 leader.handle_rejected(&self.state, from, (after, hint), env.now(), out)
             }
-            Disclaimer(it) if let Role::Candidate(ballot) = &mut self.role => {
+            Affidavit(it) if let Role::Candidate(ballot) = &mut self.role => {
                 ballot.note(from, *it, self.state.members.latest())
             }
             Busy if let Role::Leader(leader) = &mut self.role => leader.handle_busy(from),
             Differs(link) if self.state.accounts.leader == Some(from) => self.handle_differs(from, link, out),
-            Differs(_) | Disclaimer(_) | Rejected { .. } | Busy | StaleTerm | TimeoutNow => {}
+            Differs(_) | Affidavit(_) | Rejected { .. } | Busy | StaleTerm | TimeoutNow => {}
             Vote { .. } | Status { .. } => {}
         }
         self.review(env, out);

@@ -20,4 +20,8 @@ For that, approvers keep a range's deposit of the latest term beside its greates
 
 Withholding that word also took one of 5,000 fixed seeds into a stall of an old kind, where the test allows none. A copy that had lost an entry in a crash took a liar's other entry in its place, restarted, and then doubted that. It now refuses such an entry. We first tried to end the doubt by the peer's kept claim, and to say the same through `owed`. Neither ended that stall.
 
+**New seeds.** No promise broke in 320,000, with the liar showing any [affidavit](../../decisions/affidavits.md) again: 120,000 with a move, 100,000 with three voters, 60,000 with a lost disk and 40,000 with five voters. The old fault showed once in 480,000, so that says little about it. 0.57% of the moves stayed stopped after the revocation, where 0.61% had.
+
+The seeds that caught the planted bug `believe-old-overruling` no longer did, so that case is now staged too.
+
 **Tests.** The seed, as `a_revoked_learner_and_a_voter_that_was_out_release_no_passed_entry`, and the two stagings in `overrulings.rs`. All three failed before. The planted bugs are `overrule-unheard` and `overrule-before-a-deposit`.

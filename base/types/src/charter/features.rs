@@ -27,8 +27,8 @@ pub enum Feature {
     /// A node's notebook may have lines for the node itself, which say how far a copy has spoken ahead of its disk.
     KeptWords,
 
-    /// Voters sign [disclaimers](crate::wire::history::Disclaimer), and a term's opening carries them.
-    Disclaimers,
+    /// Voters sign [affidavits](crate::wire::history::Affidavit), and a term's opening carries them.
+    Affidavits,
 
     /// Approvers log deposits, and may say that they hold some which are not synced yet.
     SyncedDeposits,

@@ -63,7 +63,7 @@ pub struct Answer {
 
 /// As the signer's copy stood or voted in `term`, no other could have passed an entry beyond `last` on its word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Disclaimer {
+pub struct Affidavit {
     pub range: RangeId,
     pub copy: CopyId,
     pub start: StartId,
@@ -71,8 +71,8 @@ pub struct Disclaimer {
     pub last: Position,
 }
 
-impl Signable for Disclaimer {
-    const PURPOSE: &'static str = "disclaimer";
+impl Signable for Affidavit {
+    const PURPOSE: &'static str = "affidavit";
 }
 
 /// How far one copy may back answers, for another that it cannot ask. It binds that copy as a [`Claim`] would.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::history::{Answer, Ask, Disclaimer, Promise};
+use super::history::{Affidavit, Answer, Ask, Promise};
 use super::write::InPlace;
 use super::{MAX_PACKED_ITEMS, Packed};
 use crate::order::{Seat, Voters};
@@ -39,7 +39,7 @@ pub const CHAIN_START: Hash = Hash([1; 32]);
 const SHORT_ENTRY_BYTES: usize = 4 << 10;
 
 /// Enough for those of six voters.
-const MAX_DISCLAIMER_BYTES: usize = 1 << 10;
+const MAX_AFFIDAVIT_BYTES: usize = 1 << 10;
 
 /// The payload with which a leader opens its term. It names the hash of the log before it, so that a follower finds out
 /// if an earlier leader gave it other entries under the same terms. Earlier releases left the payload empty.
@@ -48,13 +48,13 @@ pub fn opening(before: &Hash) -> [u8; 33] {
 }
 
 /// The same, followed by what the leader and its voters have signed.
-pub fn opening_with(before: &Hash, disclaimers: &[Signed<Disclaimer>]) -> Vec<u8> {
-    opening(before).into_iter().chain(disclaimers.iter().flat_map(codec::encode)).collect()
+pub fn opening_with(before: &Hash, affidavits: &[Signed<Affidavit>]) -> Vec<u8> {
+    opening(before).into_iter().chain(affidavits.iter().flat_map(codec::encode)).collect()
 }
 
 #[inline]
 fn split_opening(payload: &[u8]) -> Option<(&[u8; 32], &[u8])> {
-    payload.strip_prefix(&[0])?.split_first_chunk().filter(|(_, rest)| rest.len() <= MAX_DISCLAIMER_BYTES)
+    payload.strip_prefix(&[0])?.split_first_chunk().filter(|(_, rest)| rest.len() <= MAX_AFFIDAVIT_BYTES)
 }
 
 /// The hash that the payload names, if it is an [`opening`].
@@ -64,7 +64,7 @@ pub fn opens_after(payload: &[u8]) -> Option<Hash> {
 }
 
 /// Those that the payload carries, if it is an [`opening`]. No one has checked them.
-pub fn disclaimers_in(payload: &[u8]) -> impl Iterator<Item = Signed<Disclaimer>> {
+pub fn affidavits_in(payload: &[u8]) -> impl Iterator<Item = Signed<Affidavit>> {
     codec::take_each(split_opening(payload).map_or(&[][..], |(_, rest)| rest), 0, 0).map(|(it, _)| it)
 }
 
@@ -235,7 +235,7 @@ pub enum RaftMessage {
     /// The leader's log has this link, and the receiver has acknowledged another hash there.
     Differs(Link),
     /// It comes just before a vote, and is for the term's opening.
-    Disclaimer(Box<Signed<Disclaimer>>),
+    Affidavit(Box<Signed<Affidavit>>),
 }
 
 /// What one copy knows of its range.

@@ -1,6 +1,7 @@
 //! Real nodes, routers, approvers and coordinators on disks in memory, each test taking them through one order of
 //! events that once went wrong here or in another store. `docs/internals/testing.md` says how to add one.
 
+mod affidavits;
 mod alarms;
 mod alone;
 mod altered;
@@ -12,7 +13,6 @@ mod congestion;
 mod cuts;
 mod decisions;
 mod deposits;
-mod disclaimers;
 mod disks;
 mod disputes;
 mod entries;

@@ -283,7 +283,7 @@ fn a_large_image_replaces_the_rows_that_an_earlier_copy_has_left_and_keeps_them(
 fn nothing_is_streamed_to_a_destination_whose_move_has_yet_to_begin() {
     let mut cluster = Cluster::new(4, 1);
     (1..6).for_each(|key| cluster.set(&format!("{key:02}"), &"x".repeat(270_000)));
-    let ([_, leaving, emptied], spare) = (cluster.voters(), cluster.spare());
+    let ([_, emptied, leaving], spare) = (cluster.voters(), cluster.spare());
     cluster.outrun_the_logs("a");
     cluster.lose(|sent| bodies(sent).iter().any(|it| matches!(it, Body::Consent { .. })));
     cluster.drain(leaving);

@@ -149,7 +149,7 @@ impl<C: Change> Raft<C> {
     /// That includes a line for its own node, with how far ahead of its disk it has *spoken*. A peer that has heard it in a
     /// term takes no deposit of an earlier one, and a peer that has noted an entry takes none of a lesser position. So the next
     /// start enters that term. If it has lost that entry, it enters the one after before it makes any deposit.
-    /// The line also says how far its log was relied on, which no disclaimer may take back.
+    /// The line also says how far its log was relied on, which no affidavit may take back.
     #[inline]
     pub fn unsaved(&self, mut keep: impl FnMut(ProcessId, Bond, Deposit)) {
         let State { accounts, members, log, me, term, .. } = &self.state;
@@ -195,7 +195,7 @@ impl<C: Change> Raft<C> {
                 let is_held = account.synced.max(sent) >= kept.link.at.index;
                 return Some(is_told && if passed >= kept.link.at { is_held } else { is_void });
             }
-            // A disclaimer from before that term must not take the entry back.
+            // An affidavit from before that term must not take the entry back.
             Bond::Debt if self.state.log.holds_link(&kept.link) && self.is_behind_term_of(kept) => {
                 return Some(false);
             }

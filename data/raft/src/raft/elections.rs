@@ -102,8 +102,8 @@ impl<C: Change> Raft<C> {
                         + env.slowness_ms(from.node)
                         + env.lag_ms(from.node),
                 );
-                if let Some(disclaimer) = self.disclaim(env) {
-                    self.state.send(from, RaftMessage::Disclaimer(disclaimer.into()), out);
+                if let Some(affidavit) = self.swear(env) {
+                    self.state.send(from, RaftMessage::Affidavit(affidavit.into()), out);
                 }
                 self.state.promise(from, RaftMessage::Vote { pre_vote }, out);
             }
@@ -142,12 +142,12 @@ impl<C: Change> Raft<C> {
             if pre_vote {
                 return self.campaign(false, env, out);
             }
-            let mut disclaimers = std::mem::take(&mut ballot.disclaimers);
-            disclaimers.extend(self.disclaim(env));
+            let mut affidavits = std::mem::take(&mut ballot.affidavits);
+            affidavits.extend(self.swear(env));
             (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
             self.state.accounts.leader = Some(self.state.me);
             self.state.members.set_changed(true);
-            self.state.propose(&opening_with(&self.state.log.last_link().hash, &disclaimers), None);
+            self.state.propose(&opening_with(&self.state.log.last_link().hash, &affidavits), None);
         }
     }
 }

@@ -41,7 +41,7 @@ impl<C: Change> Raft<C> {
             return None;
         }
         self.state.accounts.leader_commit = self.state.accounts.leader_commit.max(slice.commit);
-        self.heed_disclaimers(slice, env);
+        self.heed_affidavits(slice, env);
         match self.state.accept(from, slice, check, out) {
             Fit::Through(index) => {
                 self.recovery.check_caught_up(&self.state, env);
@@ -293,7 +293,7 @@ impl<C: Change> Raft<C> {
         if !is_wanted || self.is_busy() || self.following(env).is_some() {
             return;
         }
-        self.heed_disclaimers(&slice.view(), env);
+        self.heed_affidavits(&slice.view(), env);
         let cuts = self.state.log.cuts();
         match self.state.accept(from, &slice.view(), check, out) {
             // It has dropped a fork, which the next source would only give it again.

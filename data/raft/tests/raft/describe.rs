@@ -47,7 +47,7 @@ pub fn message(message: &RaftMessage) -> String {
         RaftMessage::Fetch { after } => format!("Fetch after {after}"),
         RaftMessage::Fetched { slice, .. } => format!("Fetched {}", slice_of(slice)),
         RaftMessage::Differs(link) => format!("Differs {}", position(link.at)),
-        RaftMessage::Disclaimer(it) => format!("Disclaimer last={}", position(it.value.last)),
+        RaftMessage::Affidavit(it) => format!("Affidavit last={}", position(it.value.last)),
         RaftMessage::Gone
         | RaftMessage::Busy
         | RaftMessage::StaleTerm

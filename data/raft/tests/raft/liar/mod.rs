@@ -159,9 +159,9 @@ fn eager_deposits_back_no_other_history_after_a_disk_is_lost() {
 }
 
 #[test]
-fn a_liar_that_shows_any_disclaimer_again_parts_no_history() {
+fn a_liar_that_shows_any_affidavit_again_parts_no_history() {
     for (cast, added) in [(Cast::Three, 0), (Cast::Three, EMPTIED_SEEDS), (Cast::Five, 0), (Cast::Move, 0)] {
-        let first = DISCLAIMING_SEEDS + EAGER_SEEDS + TOGETHER_SEEDS + added;
+        let first = AFFIDAVIT_SEEDS + EAGER_SEEDS + TOGETHER_SEEDS + added;
         assert!(run(cast, first..first + 3_000).len() <= 30);
     }
 }

@@ -1,6 +1,6 @@
 //! The honest copies, their disks, the network between them, and what must hold.
 
-mod disclaimers;
+mod affidavits;
 mod overrulings;
 
 use std::cell::RefCell;
@@ -10,7 +10,7 @@ use countersign_raft::{
     Data, Environment, Index, Link, Output, Position, Raft, RaftMessage, Slice, Term, Trust,
 };
 use countersign_types::order::{Order, Seat, Shape, Step, Voters};
-use countersign_types::wire::history::{Bond, Deposit, Disclaimer};
+use countersign_types::wire::history::{Affidavit, Bond, Deposit};
 use countersign_types::wire::raft::{opening, opening_with};
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed, Version};
 use rand::seq::IndexedRandom;
@@ -79,8 +79,8 @@ pub struct View {
     /// How often it has restarted, and the same for each node when it last had a message from that.
     start: u64,
     counted: BTreeMap<ProcessId, u64>,
-    /// The disclaimers that it has signed, if it signs any.
-    signed: Option<RefCell<Vec<Signed<Disclaimer>>>>,
+    /// The affidavits that it has signed, if it signs any.
+    signed: Option<RefCell<Vec<Signed<Affidavit>>>>,
 }
 
 impl View {
@@ -123,19 +123,19 @@ impl Environment for View {
         true
     }
 
-    fn disclaim(
+    fn swear(
         &self,
         (range, copy): (RangeId, CopyId),
         term: Term,
         last: Position,
-    ) -> Option<Signed<Disclaimer>> {
-        let disclaimer = sign(Disclaimer { range, copy, start: self.start, term, last });
-        self.signed.as_ref()?.borrow_mut().push(disclaimer.clone());
-        Some(disclaimer)
+    ) -> Option<Signed<Affidavit>> {
+        let affidavit = sign(Affidavit { range, copy, start: self.start, term, last });
+        self.signed.as_ref()?.borrow_mut().push(affidavit.clone());
+        Some(affidavit)
     }
 
-    fn is_standing(&self, disclaimer: &Signed<Disclaimer>) -> bool {
-        self.counted.get(&disclaimer.signer) == Some(&disclaimer.value.start)
+    fn is_standing(&self, affidavit: &Signed<Affidavit>) -> bool {
+        self.counted.get(&affidavit.signer) == Some(&affidavit.value.start)
     }
 
     fn trust(&self, _: RangeId, _: &[Seat], _: &[Seat]) -> Trust {
@@ -165,7 +165,7 @@ impl Environment for View {
 }
 
 /// No one checks the signature, since the liar makes up only its own.
-fn sign(value: Disclaimer) -> Signed<Disclaimer> {
+fn sign(value: Affidavit) -> Signed<Affidavit> {
     Signed { signer: ProcessId(value.copy.0 as u16), value, signature: Default::default() }
 }
 
@@ -253,7 +253,7 @@ pub fn plan(seed: u64) -> Vec<(Event, u64)> {
 pub fn run(cast: Cast, seed: u64, events: &[(Event, u64)], is_traced: bool) -> Result<u64, String> {
     let [is_strict, empties, is_vouched, is_lazy] =
         [STRICT_SEEDS, EMPTIED_SEEDS, VOUCHED_SEEDS, LAZY_SEEDS].map(|it| seed & it != 0);
-    let signed = (seed & DISCLAIMING_SEEDS != 0).then(RefCell::default);
+    let signed = (seed & AFFIDAVIT_SEEDS != 0).then(RefCell::default);
     let (is_eager, seed) = (seed & EAGER_SEEDS != 0, seed % STRICT_SEEDS);
     let mut range = Range::new(cast, Random::seed_from_u64(seed));
     (range.empties, range.is_strict, range.is_eager) = (empties, is_strict, is_eager);
@@ -358,16 +358,16 @@ impl Range {
         self.copies.iter().position(|copy| copy.member.raft.me() == seat)
     }
 
-    fn disclaimers(&self) -> Vec<Signed<Disclaimer>> {
+    fn affidavits(&self) -> Vec<Signed<Affidavit>> {
         self.copies.iter().flat_map(|it| &it.view.signed).flat_map(|it| it.borrow().clone()).collect()
     }
 
-    /// With some of all the disclaimers that honest copies have ever signed, and the liar's own.
+    /// With some of all the affidavits that honest copies have ever signed, and the liar's own.
     pub fn some_opening(&mut self, after: Link, term: Term) -> Vec<u8> {
-        let mut all = self.disclaimers();
+        let mut all = self.affidavits();
         if self.copies[0].view.signed.is_some() {
             all = all.sample(&mut self.random, 4).cloned().collect();
-            all.push(sign(Disclaimer {
+            all.push(sign(Affidavit {
                 range: RangeId(0),
                 copy: self.liar.copy,
                 start: 0,
@@ -887,5 +887,5 @@ pub const VOUCHED_SEEDS: u64 = 16 << 32;
 pub const LAZY_SEEDS: u64 = 32 << 32;
 /// With this added, a deposit whose entries are on its node's disk leaves before that has synced its record of the deposit.
 pub const EAGER_SEEDS: u64 = 64 << 32;
-/// With this added, voters sign disclaimers, as they do under the newest rules.
-pub const DISCLAIMING_SEEDS: u64 = 256 << 32;
+/// With this added, voters sign affidavits, as they do under the newest rules.
+pub const AFFIDAVIT_SEEDS: u64 = 256 << 32;

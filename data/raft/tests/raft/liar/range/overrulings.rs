@@ -1,4 +1,6 @@
-//! Two of five voters go on without a write, of which a deposit is all that they could know.
+//! A voter's word that it has gone on without a write. Mostly two of five do, and a deposit is all that they could know of it.
+
+use countersign_types::wire::history::Answer;
 
 use super::*;
 
@@ -80,4 +82,31 @@ fn once_they_have_released_it_no_deposit_lets_a_silent_voter_pass_the_entry() {
     assert_ne!(range.raft(PROMISER).log().last_link(), write, "the promise was not released");
     pass_on_deposits(&mut range);
     assert_ne!(range.answered, write);
+}
+
+/// Three voters. The answer is from before its sender took the write, in the same term.
+#[test]
+fn a_late_word_that_an_entry_is_overruled_counts_for_nothing_after_a_restart() {
+    let mut range = Range::new(Cast::Three, Random::seed_from_u64(0));
+    range.boldness = 0;
+    let opened = range.tree.grow(ROOT, 10, &opening(&ROOT.hash));
+    let write = range.tree.grow(opened, 10, b"w");
+    [PASSER, PROMISER].into_iter().for_each(|at| range.lead_to(at, 10, write, 0));
+    range.run_fairly(5 * TICK_MS, true);
+    assert_eq!(range.answered, write);
+    range.copies[PASSER].durable.forget_commit();
+    range.restart(PASSER);
+    let [to, from] = [PASSER, PROMISER].map(|at| range.raft(at).me());
+    range.copies[PROMISER].is_gone = true;
+    range.copies[PASSER].view.out = vec![from.node];
+    let other = range.tree.grow(opened, 11, &opening(&opened.hash));
+    for _ in 0..20 {
+        range.lead_to(PASSER, 11, other, 0);
+        let late = Answer { overruled: Some(write), ..Answer::default() };
+        range.deliver(Envelope { from, to, term: 10, message: RaftMessage::Answer(late.into()) });
+        range.wait(TICK_MS);
+        range.sync(PASSER);
+        std::mem::take(&mut range.to_liar).into_iter().for_each(|it| range.answer(it));
+    }
+    assert_eq!(range.raft(PASSER).log().last_link(), write);
 }

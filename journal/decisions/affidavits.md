@@ -18,12 +18,12 @@ We had first blamed two short terms, and thought that vouches did not help. Neit
 | A new leader deposits before it sends its opening | A round trip to the approvers in each failover, and only once the old leader is out |
 | **B signs where its log ends, and the opening carries that** | Chosen |
 
-A voter that stands or votes beside a silent one signs a *disclaimer*: its range, copy, start, term and last position. The leader puts its own and its voters' into the opening. So they are on disk exactly where they are needed, since A must drop its entry only if C holds that opening.
+A voter that stands or votes beside a silent one signs an *affidavit*: its range, copy, start, term and last position. The leader puts its own and its voters' into the opening. So they are on disk exactly where they are needed, since A must drop its entry only if C holds that opening.
 A takes one as it would take B's answer in a meeting. It covers a lost voter as well as a lost leader.
 
 ## A signature can be shown again
 
-An answer has a nonce, and a disclaimer has none. We found four ways to use an old one, all by reading. Random runs beside a liar are unlikely to reach them, so each is staged.
+An answer has a nonce, and an affidavit has none. We found four ways to use an old one, all by reading. Random runs beside a liar are unlikely to reach them, so each is staged.
 
 | After B has signed | Rule |
 |---|---|
@@ -32,11 +32,11 @@ An answer has a nonce, and a disclaimer has none. We found four ways to use an o
 | The same on a deposit, which A threw away because its log had the entry | A keeps it until its log has an entry of the deposit's term |
 | B returns on a disk that has forgotten the term, and acknowledges the entry | It counts only for the start of B that A has on record. A reads no note of another start before its disk has that |
 
-The last rule also means that a disclaimer need not wait for a sync.
+The last rule also means that an affidavit need not wait for a sync.
 
 **Cost.** One signature for each voter, and about 90 bytes each in the opening, in elections beside a voter that is not heard. No other election changes, and no write. A signature is checked only by a copy that is stuck. We did not time a failover with it.
 
 **What is left.** The range still waits if B restarted while A was down, if B loses its disk and returns, or if a second copy has fetched the unsent entry and [both doubt it](../bugs/replication/two-short-terms.md). It also waits until the upgrade is signed.
 After a power cut the line may be lost with the page, but then the node goes on without B only by a vouch, which says that nothing was lost.
 
-**Tests.** The scenarios in `disclaimers.rs` need no seed. The former known issue of an unsent entry passed as soon as this was built, and so did the simulator's seed. Raft's `liar/range/disclaimers.rs` has the four replays, and each has a planted bug.
+**Tests.** The scenarios in `affidavits.rs` need no seed. The former known issue of an unsent entry passed as soon as this was built, and so did the simulator's seed. Raft's `liar/range/affidavits.rs` has the four replays, and each has a planted bug.

@@ -3,7 +3,7 @@
 use countersign_types::charter::RulesVersion;
 use countersign_types::command::Op;
 use countersign_types::wire::raft::{
-    Entry, Position, RaftMessage, Slice, disclaimers_in, opening_with, opens_after,
+    Entry, Position, RaftMessage, Slice, affidavits_in, opening_with, opens_after,
 };
 use countersign_types::wire::replica::Body;
 use countersign_types::{ProcessId, Role};
@@ -72,28 +72,28 @@ fn after_power_cuts_it_needs_only_the_vouches_for_their_starts() {
     cluster.assert_holds("a");
 }
 
-fn carries_disclaimers(sent: &Sent) -> bool {
+fn carries_affidavits(sent: &Sent) -> bool {
     bodies(sent).iter().any(|body| match body {
         Body::Raft(RaftMessage::Append(slice) | RaftMessage::Early(slice)) => {
-            slice.view().entries().any(|(entry, _)| disclaimers_in(entry.payload).next().is_some())
+            slice.view().entries().any(|(entry, _)| affidavits_in(entry.payload).next().is_some())
         }
-        Body::Raft(RaftMessage::Disclaimer(_)) => true,
+        Body::Raft(RaftMessage::Affidavit(_)) => true,
         _ => false,
     })
 }
 
 // UNTIL-SIGNED: the release before would refuse the opening.
 #[test]
-fn no_voter_disclaims_anything_before_the_upgrade_is_signed() {
+fn no_voter_signs_one_before_the_upgrade_is_signed() {
     for rules in [RulesVersion::SHARED, RulesVersion::NEWEST] {
         let mut cluster = Cluster::under(rules, 3, 1);
         replace_a_leader_with_an_unsent_entry(&mut cluster);
-        assert_eq!(cluster.history.iter().any(carries_disclaimers), rules == RulesVersion::NEWEST);
+        assert_eq!(cluster.history.iter().any(carries_affidavits), rules == RulesVersion::NEWEST);
     }
 }
 
 #[test]
-fn a_disclaimer_that_the_third_voter_has_altered_releases_nothing() {
+fn an_affidavit_that_the_third_voter_has_altered_releases_nothing() {
     for is_altered in [false, true] {
         let mut cluster = Cluster::new(3, 1);
         let [leader, successor, liar] = replace_a_leader_with_an_unsent_entry(&mut cluster);
@@ -104,9 +104,9 @@ fn a_disclaimer_that_the_third_voter_has_altered_releases_nothing() {
         });
         let slice = sent.next_back().unwrap();
         let opening = slice.entries.iter().next().unwrap();
-        let mut disclaimers = Vec::from_iter(disclaimers_in(&opening.payload));
-        disclaimers.iter_mut().for_each(|it| it.value.term += u64::from(is_altered));
-        let payload = opening_with(&opens_after(&opening.payload).unwrap(), &disclaimers);
+        let mut affidavits = Vec::from_iter(affidavits_in(&opening.payload));
+        affidavits.iter_mut().for_each(|it| it.value.term += u64::from(is_altered));
+        let payload = opening_with(&opens_after(&opening.payload).unwrap(), &affidavits);
         let at = Position { term: opening.term, index: slice.after.index + 1 };
         let slice = Slice { entries: vec![Entry::new(at, payload.into())].into(), ..slice };
 

@@ -28,7 +28,7 @@ impl Stage {
         stage.range.copies[SIGNER].view.unheard = vec![stage.node(HOLDER)];
         stage.say(SIGNER, 11, RaftMessage::RequestVote { last: write.at, pre_vote: false });
         stage.range.copies[SIGNER].view.unheard.clear();
-        assert_eq!(stage.range.disclaimers().len(), 1);
+        assert_eq!(stage.range.affidavits().len(), 1);
         stage
     }
 
@@ -40,9 +40,9 @@ impl Stage {
         self.range.deliver(Envelope { from: self.range.liar, to: self.range.raft(at).me(), term, message });
     }
 
-    /// Whether the holder keeps the write when it restarts, hears only the liar, and is shown the disclaimer.
+    /// Whether the holder keeps the write when it restarts, hears only the liar, and is shown the affidavit.
     fn keeps_the_write(mut self) -> bool {
-        let other = opening_with(&self.opened.hash, &self.range.disclaimers());
+        let other = opening_with(&self.opened.hash, &self.range.affidavits());
         let other = self.range.tree.grow(self.opened, 20, &other);
         self.range.sync(HOLDER);
         self.range.copies[HOLDER].durable.forget_commit();
@@ -62,7 +62,7 @@ impl Stage {
 }
 
 #[test]
-fn a_disclaimer_lets_a_restarted_copy_drop_what_its_signer_never_had() {
+fn an_affidavit_lets_a_restarted_copy_drop_what_its_signer_never_had() {
     assert!(!Stage::new().keeps_the_write());
 }
 
