@@ -34,7 +34,7 @@ use crate::storage::versions::Versions;
 use crate::trust::deposits::Depositor;
 use crate::trust::lapse::Lapse;
 use crate::trust::notebook::Notebook;
-use crate::trust::standing;
+use crate::trust::recency::Recency;
 use crate::trust::untold::Untold;
 use crate::work::budget::Budgets;
 
@@ -66,7 +66,7 @@ pub struct Local {
     pub records: RefCell<Records>,
     pub lapse: Lapse,
     pub untold: Untold,
-    pub standing: standing::Standing,
+    pub recency: Recency,
     pub depositor: Depositor,
     pub notebook: Notebook,
 
@@ -159,6 +159,23 @@ impl Env {
     #[inline]
     pub fn is_retired(&self, node: ProcessId) -> bool {
         self.chain.charter().member(node).is_some() && self.role(node).is_none()
+    }
+
+    /// Whether each of these voters would still list this node for routers, had it gone on without it.
+    #[inline]
+    pub fn has_recent_map(&self, voters: &[Seat]) -> bool {
+        self.local.recency.is_confirmed(self.now()) || voters.iter().all(|it| self.is_level_with(it.node))
+    }
+
+    /// Approvers grant nothing to a node that has yet to collect the other's deposits. After a start, a copy has needed either
+    /// such a grant or the other's own word.
+    #[cold]
+    fn is_level_with(&self, node: ProcessId) -> bool {
+        node == self.me
+            || self.now() < self.local.started_at + RECENT_MS
+            || self.local.recency.is_level_with(node, self.now())
+            || self.peers.alone.claims.is_granted_for_a_lease(node, self.now())
+            || self.is_retired(node)
     }
 
     pub fn is_dead(&self, node: ProcessId) -> bool {

@@ -200,7 +200,7 @@ pub const IDLE_LINE_REVIEWS: u32 = 120;
 /// For so many of those, routers still hear that its peer was never told. Within those 10 s a router reports an old map.
 pub const PARTED_REVIEWS: u32 = 20;
 /// That peer itself answers no read once it has not known its map to be current for this long.
-pub const STANDING_MS: Millis = 7_000;
+pub const RECENT_MS: Millis = 7_000;
 /// How often a closed link is acted on before the next tick. A peer that lies can close its link at will.
 pub const PROMPT_FAILOVERS: Rate = Rate { per_s: 5, burst: 16 };
 /// A node that is stopping waits at most this long for its peers to go on without it.

@@ -125,7 +125,7 @@ impl Heartbeats {
                 if let Some(sent_ms) =
                     sent_ms.filter(|_| is_own(nonce, env) && head.height <= env.chain.head().height)
                 {
-                    env.local.standing.note_level(from.id, sent_ms.min(now));
+                    env.local.recency.note_level(from.id, sent_ms.min(now));
                 }
                 if sent_ms.is_none() && word.fitness == Fitness::Slow {
                     if is_own(nonce, env) && env.starts.is_mutual(from.id) {

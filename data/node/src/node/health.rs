@@ -13,7 +13,7 @@ use crate::liveness::heartbeats::Heard;
 use crate::replicas::Replicas;
 use crate::restart;
 use crate::storage::record::Record;
-use crate::trust::{keeping, standing};
+use crate::trust::keeping;
 
 impl Node {
     pub(super) fn handle_health(&mut self, from: Peer, message: HealthMessage) {
@@ -43,7 +43,8 @@ impl Node {
 
     pub(super) fn tick_health(&mut self) {
         let now = self.executor.env.now();
-        standing::tick(&mut self.executor.env);
+        let env = &mut self.executor.env;
+        env.local.recency.note_confirmed(env.chain.head_age_ms(env.clock).map(|age_ms| now - age_ms));
         self.pardons.tick(&self.executor.env);
         let stats = self.heartbeats.is_due(now).then(|| self.stats());
         if stats.is_some() {

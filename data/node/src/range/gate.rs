@@ -12,7 +12,6 @@ use countersign_types::wire::client::Outcome;
 use super::state::State;
 use crate::env::Env;
 use crate::scrub::disputes::Disputes;
-use crate::trust::standing;
 
 /// What a copy is asked to do.
 #[derive(Clone, Copy)]
@@ -40,9 +39,7 @@ impl State {
         let may_log = || may_claim() && !self.raft.is_transferring() && is_worked_out();
         let may_log_request = || may_log() && !self.ahead.may_shed(&self.summary.sessions);
         let may_answer = || {
-            self.raft.may_answer()
-                && self.knows_snapshots(env)
-                && standing::is_known(&self.shape().voters, env)
+            self.raft.may_answer() && self.knows_snapshots(env) && env.has_recent_map(&self.shape().voters)
         };
         match service {
             // Only an entry of the leader's term shows that the follower's log so far is the leader's.

@@ -298,8 +298,8 @@ fn nothing_is_streamed_to_a_destination_whose_move_has_yet_to_begin() {
             && bodies(sent).iter().any(|it| matches!(it, Body::Image(ImageNote::Stream { .. })))
     };
     assert!(cluster.history.iter().any(asks_for_a_stream));
-    let sent = cluster.history.iter().filter(|it| it.to == spare).filter_map(piece);
-    assert_eq!(sent.filter(|it| it.number > 0).count(), 0, "rows were sent that it could not take");
+    let mut sent = cluster.history.iter().filter(|it| it.to == spare).filter_map(piece);
+    assert!(!sent.any(Piece::is_unlinked), "an image was streamed that it could not take");
     cluster.heal();
     assert_repaired(&mut cluster, spare);
 }

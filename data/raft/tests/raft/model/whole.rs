@@ -207,6 +207,7 @@ impl Whole {
                     list.push(Envelope { from: seat(env.me), to, term, message })
                 }
                 Output::Probe(_) | Output::Suspect(_) | Output::Unanswered(_) | Output::Progress => {}
+                Output::Shortened => {}
                 other => panic!("honest copies with whole logs have no cause for {other:?}"),
             }
         }
