@@ -31,7 +31,7 @@ The scenario `small_repairs_take_a_few_dozen_round_trips` loses one of five node
 **A copy learns its image's size only from the first piece.** So the node begins with four, and widens as they turn out small. A large one that finds four others queues again, which wastes one piece. A size in the order would have been the coordinator's word, and a new message.
 
 **Where cores are short, the wide windows hurt.** `scripts/rack_repair.py --nodes 15` ran on eight cores that a whole run of tests shared. An unoptimised build of this change took 18.2 s, with a write p99 of 2.3 s and four failed requests. An optimised build of the code before it took 18.0 s, with 0.95 s and none.
-The builds differ too, so that proves little. But both windows now shrink in proportion once ticks are over 10 ms late. **That was not timed again.** Six nodes with 300 copies each, unoptimised, took 11.3 s, and the death 10.3.
+The builds differ too, so that proves little. But both windows now shrink in proportion once ticks are over 10 ms late. [That was not enough](repair-on-a-full-loop.md). Six nodes with 300 copies each, unoptimised, took 11.3 s, and the death 10.3.
 
 ## Deaths
 
