@@ -18,8 +18,8 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::wire::transactions::TransactionMessage;
 use countersign_types::{
-    Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
-    Standing,
+    Charter, Feature, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId,
+    Role, Standing,
 };
 
 use crate::executor::Executor;
@@ -327,7 +327,11 @@ impl Node {
         let Executor { env, services, .. } = &mut self.executor;
         env.clock = now;
         services.scheduler.begin_turn(now.steady_ms, self.heartbeats.own.cost.late_ms, env.peers.scale());
-        env.local.piece_bytes = services.scheduler.piece_bytes(env.options.piece_bytes);
+        // UNTIL-SIGNED: the loop itself carries the pieces, and smaller ones hold it up for less long.
+        env.local.piece_bytes = match env.chain.charter().has(Feature::CarriedPieces) {
+            true => env.options.piece_bytes,
+            false => services.scheduler.piece_bytes(env.options.piece_bytes),
+        };
     }
 
     fn finish_tasks(&mut self) -> Result<(), DiskError> {

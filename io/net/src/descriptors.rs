@@ -18,8 +18,10 @@ pub fn spare(charter: &Charter, role: Role) -> usize {
 /// The most that the role's own work takes.
 pub(crate) fn needed(charter: &Charter, role: Role) -> usize {
     let tables = open_tables(getrlimit(Resource::Nofile).maximum);
-    let store = if role == Role::Node { STORE_DESCRIPTORS + tables } else { 0 };
-    BASIC_DESCRIPTORS + store + DESCRIPTORS_PER_MEMBER * charter.serving().count()
+    // Its carrier may have a link to each node, and one from each.
+    let carried = 2 * charter.with_role(Role::Node).count();
+    let of_node = if role == Role::Node { STORE_DESCRIPTORS + tables + carried } else { 0 };
+    BASIC_DESCRIPTORS + of_node + DESCRIPTORS_PER_MEMBER * charter.serving().count()
 }
 
 pub(crate) fn spare_beyond(needed: usize) -> usize {

@@ -13,11 +13,13 @@
 //! | `strangers` | Which connection without a proven key makes room for a new one. The console uses it too |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
 //! | `seats` | Links that several loops share |
+//! | `carrier` | A node's second loop, with links of its own for the large pieces of images |
 //! | `rounds` | How far apart a busy loop's turns begin |
 //! | `network` | The loop |
 //!
 //! Their bounds stand together in `limits`.
 
+mod carrier;
 mod clock;
 mod congestion;
 pub mod descriptors;

@@ -61,6 +61,16 @@ pub const PASSES_IN_A_ROW: usize = 2;
 /// A loop is taken to wait for an answer for this long after it has sent anything.
 pub const EXPECTANT_MS: Millis = 50;
 
+// A node's carrier.
+
+/// A smaller piece leaves in one burst, and shares its packets with notes.
+pub const CARRIED_FROM_BYTES: usize = 96 << 10;
+/// The pieces that may wait for the carrier to send them, and for the node to take them.
+pub const CARRIER_ERRANDS: usize = 64;
+pub const CARRIED_PIECES: usize = 4;
+/// It ends after this long without a piece. So long, too, a peer that it could not dial is not tried again.
+pub const CARRIER_IDLE_MS: Millis = 120_000;
+
 // The gap between two writes to one link.
 
 /// With up to this many peers there is none. Each few more allow a millisecond, which holds a loop to some 12,000 packets a

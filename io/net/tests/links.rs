@@ -11,6 +11,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::image::Piece;
 use countersign_types::wire::policy::Breach;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
@@ -86,6 +87,8 @@ struct Recorder {
     messages: Vec<(Peer, u64, usize)>,
     events: Vec<(Peer, LinkEvent)>,
     downs: Vec<Peer>,
+    /// The pieces that another thread has read.
+    hashed_ahead: usize,
     /// How long each request for blocks keeps it busy.
     work: Duration,
 }
@@ -105,6 +108,14 @@ impl Machine for Recorder {
             }
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => data(notes.bytes()),
             Message::Client(ClientMessage::Responses { responses, .. }) => data(responses.bytes()),
+            Message::Replica(ReplicaMessage::Piece(piece)) => {
+                assert_eq!(
+                    piece.contents_hash(),
+                    Piece { known_hash: None, ..*piece.clone() }.contents_hash()
+                );
+                self.hashed_ahead += usize::from(piece.known_hash.is_some());
+                data(&piece.items)
+            }
             other => panic!("nobody sent {other:?}"),
         });
     }
@@ -132,7 +143,10 @@ struct Process {
 impl Process {
     fn new(network: Network, charter: Arc<Charter>) -> Self {
         let (messages, events, downs) = Default::default();
-        Self { network, seen: Recorder { charter, messages, events, downs, work: Duration::ZERO } }
+        Self {
+            network,
+            seen: Recorder { charter, messages, events, downs, hashed_ahead: 0, work: Duration::ZERO },
+        }
     }
 
     fn ping(&mut self, to: impl Into<Peer>, nonce: u64) {
@@ -158,6 +172,11 @@ impl Process {
             _ => ClientMessage::Responses { head, responses: filled(number, bytes) }.into(),
         };
         self.network.outbox().send(to, message);
+    }
+
+    fn send_piece(&mut self, to: ProcessId, number: u8, bytes: usize) {
+        let piece = Piece { items: vec![number; bytes], ..Piece::default() };
+        self.network.outbox().send(to, ReplicaMessage::Piece(piece.into()));
     }
 
     fn turn(&mut self) {
@@ -222,6 +241,84 @@ fn guests_that_share_a_key_each_get_their_own_replies() {
     }
     run(&mut first, &mut node, |first, _| first.seen.messages == [(LOW.into(), 10, 0)]);
     run(&mut second, &mut node, |second, _| second.numbers() == [11]);
+}
+
+const LARGE_PIECE: usize = 1 << 20;
+
+/// Returns whether it came on a guest's link.
+fn pass_piece(from: &mut Process, to: &mut Process, (id, bytes): (ProcessId, usize)) -> bool {
+    to.seen.messages.clear();
+    from.send_piece(id, 7, bytes);
+    run(from, to, |_, to| to.numbers() == [7]);
+    assert_eq!(to.seen.messages[0].2, bytes);
+    to.seen.messages[0].0.guest != 0
+}
+
+#[test]
+fn large_pieces_pass_between_other_threads_on_a_link_of_their_own() {
+    let cluster = Cluster::new();
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    assert!(!pass_piece(&mut low, &mut high, (HIGH, 30_000)));
+    assert!(pass_piece(&mut low, &mut high, (HIGH, LARGE_PIECE)));
+    assert!(pass_piece(&mut high, &mut low, (LOW, LARGE_PIECE)));
+
+    // The link is handed over in the middle of a piece.
+    let cluster = Cluster::new();
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    high.seen.messages.clear();
+    (1..=8).for_each(|number| low.send_piece(HIGH, number, LARGE_PIECE + 1_000));
+    low.ping(HIGH, 0);
+    run(&mut low, &mut high, |_, high| high.numbers().len() == 9);
+    assert_eq!(Vec::from_iter(high.numbers().into_iter().filter(|&it| it > 0)), [1, 2, 3, 4, 5, 6, 7, 8]);
+    assert!(high.seen.hashed_ahead >= 6 && high.seen.downs.is_empty());
+
+    // Both loops speak for one process.
+    let until = Instant::now() + Duration::from_millis(1_200);
+    run(&mut low, &mut high, |low, _| {
+        low.ping(HIGH, 0);
+        Instant::now() > until
+    });
+    assert!(!high.seen.events.iter().any(|(_, it)| matches!(it, LinkEvent::KeyShared(_))));
+}
+
+#[test]
+fn they_keep_to_the_one_link_until_the_upgrade_is_signed() {
+    let mut cluster = Cluster::new();
+    cluster.charter.rules = RulesVersion::SHARED;
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    assert!(!pass_piece(&mut low, &mut high, (HIGH, LARGE_PIECE)));
+}
+
+#[test]
+fn a_peer_that_cannot_be_dialled_gets_them_on_the_link_that_it_has_dialled() {
+    let cluster = Cluster::new();
+    let mut low = cluster.start(LOW);
+    let mut high = cluster.start_at(identity(HIGH), Some(SocketAddr::from(([127, 0, 0, 1], 0))));
+    high.ping(LOW, 0);
+    run(&mut high, &mut low, |_, low| low.numbers() == [0]);
+    run(&mut low, &mut high, |low, high| {
+        low.send_piece(HIGH, 7, 100 << 10);
+        !high.seen.messages.is_empty()
+    });
+    assert_eq!(high.seen.messages[0].0, LOW.into());
+}
+
+#[test]
+fn a_key_that_is_replaced_loses_its_link_for_pieces_too() {
+    let mut cluster = Cluster::new();
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    (0..2).for_each(|_| assert!(pass_piece(&mut low, &mut high, (HIGH, LARGE_PIECE))));
+    cluster.charter.members[usize::from(LOW.0)].key = SecretKey::from_seed([99; 32]).public();
+    high.seen.charter = Arc::new(cluster.charter.clone());
+    // The sender's carrier dials again, and is refused. Each piece that came would show that it still had its link.
+    let mut quiet_since = Instant::now();
+    run(&mut low, &mut high, |low, high| {
+        low.send_piece(HIGH, 7, 100 << 10);
+        if high.seen.messages.drain(..).count() > 0 {
+            quiet_since = Instant::now();
+        }
+        quiet_since.elapsed() > Duration::from_millis(500)
+    });
 }
 
 /// Each loop pings the node with its own number. Returns the guests that the node has taken them for.

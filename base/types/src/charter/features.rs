@@ -36,6 +36,9 @@ pub enum Feature {
     /// A copy may ask for a [stream](crate::wire::image::ImageNote::Stream) of its image.
     StreamedImages,
 
+    /// Nodes send the large pieces of images on second links, which they dial as guests.
+    CarriedPieces,
+
     /// A router's threads share their links, whose frames then say which thread a message is from or for.
     SharedLinks,
 

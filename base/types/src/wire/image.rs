@@ -102,11 +102,23 @@ pub struct Piece {
     pub next: Option<Cursor>,
     /// The link of the next piece.
     pub rest: Hash,
+    /// Only [`Self::hash_ahead`] sets it.
+    #[serde(skip)]
+    pub known_hash: Option<Hash>,
 }
 
 impl Piece {
+    /// For a thread that has received it, so that the node's loop is spared that.
+    pub fn hash_ahead(&mut self) {
+        self.known_hash = Some(self.hash_contents());
+    }
+
     /// Covers all on which sound copies agree.
     pub fn contents_hash(&self) -> Hash {
+        self.known_hash.unwrap_or_else(|| self.hash_contents())
+    }
+
+    fn hash_contents(&self) -> Hash {
         let summary = self.summary.as_ref().map(|summary| Summary {
             surveyed_bytes: 0,
             written_bytes: 0,

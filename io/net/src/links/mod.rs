@@ -5,6 +5,7 @@
 //! times a second.
 
 mod accounts;
+mod handover;
 mod opening;
 mod rivals;
 mod seats;
