@@ -56,8 +56,15 @@ Each row that takes a change out is one run, so only the checkpoints and the lin
 **The limit on steps trades time for latency, and these runs do not show that it saves failures.** Without it a starved node sat out sooner, so 100 repairs were sent to other destinations, and all ended 5 s earlier. We kept it since nothing else bounds what moves add to a turn.
 A quota also stops the loop while the node's other threads spend it, which a crowded machine does not. So this test makes checkpoints look worse than they are there.
 
+## On 450 nodes
+
+One run each, on other machines. Before, 5,990 requests failed in the repair, which ended at 28.3 s. With these changes **3,902 still failed,** in seconds 17 to 24, and it ended at 25.2 s. No repair stalled.
+
+The failures now begin when the receipts reach the log. A node that repairs nothing goes from 0.235 to 0.32 of a core in seconds 17 and 18, and spends 0.2 s in all on replaying them. In those seconds the turns of over 50 ms rise from 5 to 37 a second, all on nodes that also repair, and 4,000 ranges change their leaders.
+
 ## What stands in the way
 
+- **Every node replays every order and receipt at once,** however late it is. A late node could put that off, if its freshness and its peers' notes did not rest on its height. That was not built.
 - **A node with a tenth of a core has nothing to spare.** Its write p99 is 0.1 to 0.5 s before the repair. It is still ordered 86 new copies, since the rules know nothing of load, and it gives them up only after it has sat out for 6 s.
 - **A move's CPU is hardly cut** where cores are free: about 8 ms, as before. It still has three steps, and some 15 signatures to verify. Fewer would need consents that cover many ranges, which is a new kind of entry.
 - **A read that waits too long goes through the log,** and so costs the late node as much as a write.

@@ -109,7 +109,7 @@ It still needs one checkpoint, which it shares with the copies that arrive withi
 
 | | |
 |---|---|
-| p99 on a machine with no core to spare | The loops still encrypt, copy and hash each piece, for 1 to 1.5 ms a MB, and pieces share Raft's links. On a slow network a write can wait behind 2 MB. Links and threads of their own were not built |
+| p99 on a machine with no core to spare | The loops encrypted, copied and hashed each piece, for 1 to 1.5 ms a MB, and pieces shared Raft's links. [They now have links and a thread of their own](pieces-on-their-own-links.md) |
 | 6.2 ms against 3.3 | No function had over 4% of a profile from before the windows. Each row is decoded twice, once for the check of its block's order, and the loop still copies and hashes each piece |
 | Windows | A node with under about 400 MiB has none. One with 1 GiB has room for about 90, and an image needs one or two for each run. We did not measure a source of more than eight images at once |
 | Copies with old rows in their span | They still go row by row, since a row that is replaced must be kept for the grace time. Tombstones alone are now deleted, and the image is staged |
