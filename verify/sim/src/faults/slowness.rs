@@ -118,7 +118,9 @@ impl World<'_> {
 
         let figures = |time| self.steady.figures(time);
         let [usual, shed] = [calm_at..began_at, shed_at..lost_at].map(|time| figures(time).p99_ms);
-        let [alone, beside] = [ailing_at..lost_at, lost_at..self.time].map(figures);
+        // Even a healthy cluster would still have had these requests on their way at the loss.
+        let met_at = lost_at - usual * MS;
+        let [alone, beside] = [ailing_at..met_at, met_at..self.time].map(figures);
         let summary =
             format!("{case:?}: {alone:?}, then {beside:?} in {} s", (repaired_at - lost_at) / SECOND);
         self.note("slow spells endured", format_args!("{summary}"));
