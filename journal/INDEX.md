@@ -128,7 +128,7 @@
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [Pieces on links of their own](decisions/pieces-on-their-own-links.md). A second thread sends, receives and hashes the large pieces of images, on connections of its own. **Its gain in speed was not measured on a quiet machine.**
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
-- [Repair on a loop that is nearly full](decisions/repair-on-a-full-loop.md). A node that had a little time to spare fell seconds behind while its cell was repaired. With a seventh of a core it now fails no request in the repair, where 3,200 to 5,300 failed. **With a tenth, over 2,000 still fail.**
+- [Repair on a loop that is nearly full](decisions/repair-on-a-full-loop.md). A node that had a little time to spare fell seconds behind while its cell was repaired. On 450 nodes 146 requests now fail in the repair, where 5,990 and 13,829 did. **Not met:** none, and 21 s.
 - [Letting streaming clients' sockets rest](decisions/resting-sockets.md). A router served a quarter of its streaming sockets in each turn. That cost the nodes' loops a tenth more CPU, and did not raise the rate within 10 ms. So it was taken out.
 - [Rounds](decisions/rounds.md). A loop that many links keep busy sleeps on the clock between turns, for as long as the round trip or its wait for a core calls for. A cell of 16 nodes holds about 100,000 a second near 10 ms, where it held 60,000. **Not met:** the aim was 210,000, and `realistic` and three nodes gain nothing.
 - [Sealing a write by POLYVAL](decisions/seals-by-polyval.md). A seal is now SipHash over a keyed POLYVAL hash of the write. For 256 bytes that gains 1 to 2% at most, where the profile had promised 6.

@@ -443,10 +443,12 @@ pub const IMAGE_BURST_MS: Millis = 50;
 pub const LOAD_PARTS: u64 = 16;
 pub const LATE_MS_PER_PART: f64 = 0.25;
 pub const PROMPT_MS: f64 = 2.0;
-/// A step costs each of its copies about half a millisecond. The most are for a prompt loop, and fall as it gets later.
-pub const STEPS_PER_TICK: std::ops::RangeInclusive<usize> = 4..=32;
+/// A step costs each of its copies about half a millisecond. The most are for a prompt loop, and fall with the square of its
+/// lateness. A loop that is 10 ms late has nothing to spare, and has yet to replay the receipts.
+pub const STEPS_PER_TICK: std::ops::RangeInclusive<usize> = 1..=32;
 /// A node of the design has some 700 steps to take when its cell loses another.
-pub const LEAST_STEPS_PER_S: u64 = 50;
+pub const LEAST_STEPS_PER_S: u64 = 25;
+pub const TICKS_PER_FIRST_START: u8 = 4;
 pub const LEAST_POLLS_PER_TICK: usize = 12;
 pub const CHECKPOINT_MS_PER_LATE_MS: f64 = 50.0;
 pub const MOST_EXTRA_CHECKPOINT_MS: Millis = 750;

@@ -64,12 +64,12 @@ pub fn tick_copies(executor: &mut Executor) {
 /// Those that have waited go first. What they leave is for the requests that come before the next tick.
 fn give_consents(executor: &mut Executor) {
     let has_steps = |env: &Env| env.local.steps_left.get() > 0;
-    // One is kept back, so that no stream of later steps keeps a repair from beginning.
-    executor.env.local.steps_left.set(executor.services.scheduler.steps_per_tick() - 1);
-    executor.run(Duty::Consent, has_steps);
-    executor.env.local.steps_left.update(|steps| steps + 1);
-    executor.run(Duty::ConsentToStart, has_steps);
-    executor.run(Duty::Consent, has_steps);
+    let steps = executor.services.scheduler.steps_per_tick();
+    executor.env.local.steps_left.set(steps);
+    if executor.services.scheduler.lets_one_start_first() {
+        executor.run(Duty::ConsentToStart, |env| env.local.steps_left.get() == steps);
+    }
+    [Duty::Consent, Duty::ConsentToStart].into_iter().for_each(|duty| executor.run(duty, has_steps));
 }
 
 /// Nearly every write asks for this, and has passed by now. So a copy is called only if it still waits.

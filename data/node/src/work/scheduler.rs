@@ -112,6 +112,8 @@ pub struct Scheduler {
     now: Millis,
     scale: Scale,
     pub notice_ms: Millis,
+    /// Ticks since a move's first step last went ahead of later ones.
+    unstarted_ticks: u8,
     images: Bucket,
     /// How long images have been giving way, unless there are none to take.
     yielded_ms: Option<Millis>,
@@ -183,9 +185,15 @@ impl Scheduler {
     /// How many steps of moves the node consents to between two ticks. No step is taken without a consent, so this bounds
     /// what moves add to any turn, whoever leads them. A late loop also has fewer ticks, down to a floor in time.
     pub fn steps_per_tick(&self) -> usize {
-        let steps = *STEPS_PER_TICK.end() as f64 * PROMPT_MS / self.late_ms.max(PROMPT_MS);
-        let floor = (TICK_MS + self.late_ms as Millis) * LEAST_STEPS_PER_S / 1000;
+        let steps = *STEPS_PER_TICK.end() as f64 * (PROMPT_MS / self.late_ms.max(PROMPT_MS)).powi(2);
+        let floor = ((TICK_MS + self.late_ms as Millis) * LEAST_STEPS_PER_S + 500) / 1000;
         (steps as usize).max(*STEPS_PER_TICK.start()).max(floor as usize)
+    }
+
+    /// For each tick. So no stream of later steps keeps a repair from beginning.
+    pub fn lets_one_start_first(&mut self) -> bool {
+        self.unstarted_ticks = (self.unstarted_ticks + 1) % TICKS_PER_FIRST_START;
+        self.unstarted_ticks == 0
     }
 
     /// Moves go on as their notes come, so most ticks find nothing to do. Hundreds that wait must not cost more than a few.
@@ -314,7 +322,7 @@ mod tests {
             let scheduler = Scheduler { late_ms: late_ms as f64, ..Scheduler::default() };
             scheduler.steps_per_tick() as u64 * 1000 / (TICK_MS + late_ms)
         };
-        assert_eq!([0, 5, 20, 60, 380].map(per_s), [1600, 480, 100, 50, 50]);
+        assert_eq!([0, 5, 10, 20, 60, 380].map(per_s), [1600, 200, 33, 25, 25, 25]);
     }
 
     #[test]
