@@ -1,6 +1,6 @@
 # Snapshots by epochs
 
-> **The data path.** Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. Building it found three more.
+> **The data path.** Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. It is built, and has not run at full size.
 
 ## The problem
 
@@ -69,7 +69,7 @@ It is on once rules 7 are signed. No stored format of the release changed.
 |---|---|---|
 | Routers talk to the driver | Each thread is a session of its own. Letters go through six nodes at once, under a MAC that only driver and session can make | Routers have no links to each other, and embedded clients and backups have no address. The quickest relay sets the pace |
 | The driver knows routers | Nodes invite each session that sends a request, for 20 to 320 ms before they are armed | Busy sessions are then never turned away, and idle ones cost nothing |
-| A seal can be *new* | The snapshot's id is the hash of a secret, and the opening is an entry that holds it. Sessions tell each node the secret ahead of their next request | A backup's key drives attempts. With a bare number its thief could open another's snapshot early. And sealed writes are no longer once the moment has passed |
+| A seal can be *new* | The snapshot's id is the hash of a secret, and the opening is an entry that holds it. Sessions tell each node the secret ahead of their next request | A backup's key drives attempts. With a bare number its thief could open another's snapshot early. And a seal needs nothing more once the moment has passed |
 | A read has a seal | Half of its challenge is the marking | Followers' confirmations cover that already, so no message changed |
 | A range keeps its last unmarked change | It is packed into the half of the summary's hash that nothing read | A new field would have changed images and records |
 | Keep brings all that was listed | It brings one change. A range that needs another says which, and the driver looks that up | Ten bytes for each range, and splits need no care |
@@ -90,6 +90,23 @@ It is on once rules 7 are signed. No stored format of the release changed.
 - A range that cannot open a snapshot must still let reads through. We first took any entry of the epoch for that, which a liar could have logged in advance. Such an entry must hold the secret, and counts as a change.
 - A session first defied only the leader that had turned it away. Its followers stayed armed, and a read waited 3.4 s for a dead driver. A session now tells every copy, and nodes disarm 3 s after their driver's last word.
 - A late `Finish` first scanned its key's old values as it was applied, and the simulator's check of the event loop failed 14 seeds of 24. The list now names its last 32 epochs, so they are plain lookups, made beforehand. A `Finish` that is later than all of those ends the older snapshots of its range.
+- A node first listed only each copy's newest change. An election can drop that one, so it lists up to eight that are not applied.
+
+## Measured
+
+Real processes on one crowded machine, under payments, with one run each. Before is `899da59d`, optimized. After is a test build, which is several times as slow. In every snapshot that was made, the balances added up to 0.
+
+| | Before | After |
+|---|---|---|
+| Two nodes of six stand still for 240 ms in each 264: made, of ten | 9, in 0.6 to 2.7 s | 10, in 1.1 to 2.5 s |
+| Four of six, for 200 ms in each 220 (`tests/bugs/starved-nodes-stop-snapshots.py`) | 6, in 1.8 to 2.4 s | 10, in 1.9 to 3.1 s |
+| The slowest payment around those, and in the seconds before the first | 2.3 s; 1.4 s | 1.7 s; 1.8 s |
+| 400 members, and four nodes of 12 with round trips of 500 ms (`slow-nodes-stop-snapshots.py`) | [4.7 to 20.5 s](snapshots-and-slow-leaders.md#measured), in earlier runs | 5.0, 5.8 and 5.3 s |
+| Payments that failed there, before and around the snapshots | 0.6 to 1.0%; 1.5 to 2.0% | 0.4%; 0.4% |
+
+With four routers of three threads each and no starved node, the pause took 3 to 12 ms in six snapshots. In memory, a range whose three voters have round trips of 1 s used to have every snapshot under payments refused. One is now made in 16 s, and no other range's write waits over 40 ms. We did not trace those 16 s.
+
+In the simulator, 120 seeds of `promises`, `liar`, `forks`, `outages` and cells passed with the feed on. Its liar now disarms and denies that. Of 12 seeds with a starved node and a lost rack, one failed with either design.
 
 ## What each round costs
 

@@ -1,7 +1,7 @@
-"""Snapshots are made under payments, and hold up no one else, though two nodes are starved.
+"""Snapshots are made under payments, though four nodes of six are starved.
 
-Trigger: nodes that take turns to stand still, so that there is no instant at which both are prompt. Each is stopped for
-STOPPED_MS (default: 240), runs for a tenth of that, and is never slow for long enough to be left out.
+Trigger: nodes that take turns to stand still, so that there is no instant at which all are prompt. Each is stopped for
+STOPPED_MS (default: 200), and then runs for a tenth of that.
 Expected: every snapshot is made and holds only whole payments, and no request fails.
 Got: `SNAPSHOT CREATE` is refused.
 CONTROL=1 starves no node.
@@ -19,8 +19,8 @@ from kit import Cluster, Err, isolate, now, verdict
 isolate()
 
 RANGES, SNAPSHOTS = 60, 10
-STOPPED_S = int(os.environ.get("STOPPED_MS", "240")) / 1000
-STARVED = [] if os.environ.get("CONTROL") else ["n1", "n2"]
+STOPPED_S = int(os.environ.get("STOPPED_MS", "200")) / 1000
+STARVED = [] if os.environ.get("CONTROL") else ["n1", "n2", "n3", "n4"]
 ACCOUNTS = [f"{{{at:03}:{number}}}" for at in range(RANGES) for number in range(40)]
 keys = tempfile.NamedTemporaryFile("w")
 keys.writelines(f"{{{at:03}\n" for at in range(1, RANGES))

@@ -357,7 +357,9 @@ impl Copies for Replicas {
     }
 
     fn list(&mut self, marking: Marking, is_alone: bool) -> Vec<(RangeId, LastChange)> {
-        self.all_mut().filter_map(|it| opening::list(&mut it.state, marking, is_alone)).collect()
+        let mut changes = Vec::new();
+        self.all_mut().for_each(|it| opening::list(&mut it.state, marking, is_alone, &mut changes));
+        changes
     }
 }
 

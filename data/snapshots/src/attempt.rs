@@ -206,7 +206,9 @@ impl Attempt {
         }
         let gap_ms = match self.round {
             // Those that are late are mostly starved, and each `Arm` has a node list its copies again.
-            Round::Arm | Round::End => 2 * self.resend.1,
+            Round::Arm | Round::End => {
+                (2 * self.resend.1).max(RESEND_MS * pause_factor(router.log().map().serving_members()))
+            }
             Round::Prove => REMIND_MS,
             Round::Invite | Round::Pause => RESEND_MS,
         };

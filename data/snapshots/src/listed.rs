@@ -35,8 +35,8 @@ impl Listed {
     }
 
     pub fn add(&mut self, changes: Vec<(RangeId, LastChange)>) {
-        for (RangeId(range), change) in changes {
-            // A later list is likelier to have the last write.
+        // A node lists a copy's newest first, and a later list is likelier to have the last write.
+        for (RangeId(range), change) in changes.into_iter().rev() {
             if self.likeliest.get_mut(range as usize).is_none_or(|it| it.replace(change) != Some(change)) {
                 self.all.insert(change);
             }

@@ -281,11 +281,12 @@ impl Ahead {
         }
     }
 
-    /// The last of these entries that changes the data, and lacks this marking.
-    pub fn last_unmarked(&self, marking: Marking) -> Option<Index> {
-        let is_such = |it: &Outcome| it.is_change() && it.marking() != Some(marking);
-        let later = self.outcomes.iter().rev().position(|(_, outcome)| is_such(outcome))?;
-        Some(self.through.index - later as Index)
+    /// Those of these entries that change the data and lack this marking, newest first.
+    pub fn unmarked(&self, marking: Marking) -> impl Iterator<Item = Index> {
+        let entries = (0..=self.through.index).rev().zip(self.outcomes.iter().rev());
+        entries
+            .filter(move |(_, (_, it))| it.is_change() && it.marking() != Some(marking))
+            .map(|(index, _)| index)
     }
 
     /// Notes that the last entry also deletes a span.

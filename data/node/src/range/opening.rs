@@ -36,6 +36,8 @@ use crate::work::budget::{Blocked, Class};
 
 /// More than honest drivers can open while a hold waits for its resume. It bounds what a liar can have a copy list.
 const MOST_OPENED: usize = 1 << 10;
+/// For one copy. Busy routers mark their writes by the time that it lists them, so most have one.
+const LISTED_CHANGES: usize = 8;
 
 impl Ahead {
     /// An older one stays for as long as the node has, or may yet get, the proof that would open it again.
@@ -110,10 +112,15 @@ impl State {
         matches!(read, Command::At(_)) || self.is_in_order(challenge, || index, env)
     }
 
+    /// Each that may turn out to be the last, newest first. An election can drop any entry that is not applied.
+    fn unmarked(&self, marking: Marking) -> impl Iterator<Item = LastChange> {
+        let unapplied = self.ahead.unmarked(marking).filter_map(|index| self.raft.log().hash_at(index));
+        unapplied.map(LastChange::from).chain([LastChange::without(marking, self.summary.changed)])
+    }
+
     /// Among the entries that it has worked out.
     fn last_unmarked(&self, marking: Marking) -> LastChange {
-        let unapplied = self.ahead.last_unmarked(marking).and_then(|index| self.raft.log().hash_at(index));
-        unapplied.map_or_else(|| LastChange::without(marking, self.summary.changed), LastChange::from)
+        self.unmarked(marking).next().expect("the summary has one")
     }
 
     /// Whether it [owes](owed) or has applied every write that a snapshot under way can hold.
@@ -133,12 +140,13 @@ impl State {
 
 /// Called for every copy as its node is armed. Followers too, since one may be elected before the snapshot is open.
 /// `is_alone` says that no other snapshot is under way.
-pub fn list(copy: &mut State, marking: Marking, is_alone: bool) -> Option<(RangeId, LastChange)> {
+pub fn list(copy: &mut State, marking: Marking, is_alone: bool, changes: &mut Vec<(RangeId, LastChange)>) {
     if is_alone {
         copy.ahead.opened.clear();
     }
     copy.ahead.is_still |= copy.is_whole();
-    copy.is_whole().then(|| (copy.range(), copy.last_unmarked(marking)))
+    let listed = copy.unmarked(marking).take(if copy.is_whole() { LISTED_CHANGES } else { 0 });
+    changes.extend(listed.map(|it| (copy.range(), it)));
 }
 
 /// What a leader that has opened all that it can says to a request that would spoil an attempt, or that followers would not confirm.

@@ -149,6 +149,31 @@ fn an_election_and_a_split_after_the_lists_lose_no_attempt() {
     assert_eq!(cluster.ask(0, get("a").at(Some(attempt.snapshot))), found("marked"));
 }
 
+/// The followers were armed before either of the two writes.
+#[test]
+fn nor_does_an_election_that_drops_the_last_write_which_a_slow_leader_has_listed() {
+    let mut cluster = cluster();
+    let [leader, ..] = cluster.voters();
+    let is_unheard = move |sent: &Sent| sent.to == leader && to_node(sent).is_some();
+    cluster.lose(is_unheard);
+    begin(&mut cluster);
+    let arm = drive_until(&mut cluster, |it| matches!(to_node(it), Some((_, ToNode::Arm(_)))));
+    cluster.deliver_all();
+    cluster.set("a", "committed");
+    cluster.lose(move |sent| {
+        is_unheard(sent) || (sent.from.id == leader && matches!(sent.message, Message::Replica(_)))
+    });
+    cluster.submit(0, set("a", "dropped"));
+    cluster.deliver_all();
+    cluster.crash(cluster.client_id(0));
+    cluster.deliver_again(std::slice::from_ref(&arm));
+    cluster.deliver_all();
+    cluster.crash(leader);
+    let id = made(&mut cluster);
+    assert_eq!(id, to_node(&arm).unwrap().0.snapshot);
+    assert_eq!(cluster.ask(DRIVER, get("a").at(Some(id))), found("committed"));
+}
+
 #[test]
 fn the_moment_waits_for_each_router_that_marks() {
     let (mut cluster, lists) = enrolled();
