@@ -220,7 +220,7 @@
 - [Signs of life before a promotion](decisions/signs-of-life-before-a-promotion.md). A promotion asks the first cluster's nodes, and watches its feeder. If either shows life, the fence must hold.
 - [A node that is slow, but not down](decisions/slow-nodes.md). A node compares its own lag with its peers'.
 - [Owners and leases for snapshots](decisions/snapshot-leases.md). The owner is in the token, and a backup renews an hour's lease.
-- [Snapshots by epochs](decisions/snapshots-by-epochs.md). Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. Building it found three more.
+- [Snapshots by epochs](decisions/snapshots-by-epochs.md). Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. On 450 nodes under payments it took 5 s, and 13 s beside an overloaded bank.
 - [One moment of the whole cluster](decisions/the-cut.md). Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values.
 - [Deposits on a loop of their own, and on two disks](decisions/the-desk.md). An approver's desk answers deposits whatever its votes do, and syncs them first. Why a write needs three receipts and two disks, and what paces the messages.
 - [The feed's archive](decisions/the-feeds-archive.md). A chain of signed manifests, one writer chosen by Paxos on the store itself, and a stream that keeps nothing for its readers.

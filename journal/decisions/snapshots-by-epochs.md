@@ -1,6 +1,6 @@
 # Snapshots by epochs
 
-> **The data path.** Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. It is built, and has not run at full size.
+> **The data path.** Routers pause in place of nodes, and seals carry the moment. A model with liars, merges and shared locks found a hole in the first design, and one in ours. On 450 nodes under payments it took 5 s, and 13 s beside an overloaded bank.
 
 ## The problem
 
@@ -94,7 +94,16 @@ It is on once rules 7 are signed. No stored format of the release changed.
 
 ## Measured
 
-Real processes on one crowded machine, under payments, with one run each. Before is `899da59d`, optimized. After is a test build, which is several times as slow. In every snapshot that was made, the balances added up to 0.
+**On 450 nodes** on separate machines, under 1.47 million operations and 30,000 transfers a second, both of two snapshots were made at the first attempt. No plain request failed around the first. Transfers were failing in that run for a cause of their own: the busiest bank's leader was full.
+
+| ms | Invite | Arm | Pause | Prove | End | Sessions |
+|---|---|---|---|---|---|---|
+| The first | 329 | 370 | 111 | 4,065 | 321 | 75 |
+| The second, with that leader overloaded | 320 | 557 | 124 | 12,195 | 180 | 77 |
+
+The second misses the target of 10 s. That log did not say whether the bank's range waited for outcomes or refused its step, and now it does.
+
+**Real processes** on one crowded machine, under payments, with one run each. Before is `899da59d`, optimized. After is a test build, which is several times as slow. In every snapshot that was made, the balances added up to 0.
 
 | | Before | After |
 |---|---|---|

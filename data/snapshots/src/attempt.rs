@@ -63,6 +63,9 @@ pub struct Attempt {
     entrants: BTreeMap<Entrant, bool>,
     defied: BTreeSet<ProcessId>,
     listed: Listed,
+    /// For the log: how long it took to ask every range once, and how often a range has waited for a transaction.
+    first_pass_ms: Option<Millis>,
+    unfinished: usize,
     behind: Option<Epoch>,
     /// The map's, at first.
     height: Height,
@@ -95,6 +98,8 @@ impl Attempt {
             entrants: BTreeMap::new(),
             listed: Listed::new(map.next_range_id()),
             defied: BTreeSet::new(),
+            first_pass_ms: None,
+            unfinished: 0,
             behind: None,
             height: map.height(),
             checked_ms: None,
@@ -310,7 +315,16 @@ impl Attempt {
     }
 
     pub fn note_unproved(&mut self, start: &Bytes, after: LastChange) -> Unproved {
-        self.listed.correct(start, after)
+        let why = self.listed.correct(start, after);
+        self.unfinished += usize::from(matches!(why, Unproved::Unfinished));
+        why
+    }
+
+    /// Some ranges must be asked again.
+    pub fn note_pass(&mut self, now_ms: Millis) {
+        if self.round == Round::Prove && self.first_pass_ms.is_none() {
+            self.first_pass_ms = Some(self.taken_ms(now_ms));
+        }
     }
 
     /// Once every range has the snapshot, returns whether enough nodes have stayed armed until now.
@@ -347,10 +361,12 @@ impl Attempt {
             arm_ms = took(Round::Arm),
             pause_ms = took(Round::Pause),
             prove_ms = took(Round::Prove),
+            first_pass_ms = self.first_pass_ms,
             end_ms = took(Round::End),
             sessions = self.entrants.len(),
             unpaused = self.entrants.values().filter(|has_paused| !**has_paused).count(),
             unarmed = live_nodes(router).iter().filter(|node| !self.armings.contains_key(node)).count(),
+            unfinished = self.unfinished,
             asked_again = self.listed.corrections(),
             "{end}"
         );

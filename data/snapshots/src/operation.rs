@@ -247,6 +247,7 @@ impl Operation {
                         .map_or(Next::Wait, |refusal| self.answer(Managed::Refused(refusal)));
                 }
                 (Stage::Ranges(round), _) if round.is_worth_repeating() && !is_late => {
+                    self.attempt.iter_mut().for_each(|it| it.note_pass(now_ms));
                     return round.repeat(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans]));
                 }
                 (Stage::Ranges(round), Manage::Create { .. })
