@@ -119,6 +119,7 @@
 - [Forwarders](decisions/forwarders.md). Routers reach each cell through one of their number, in envelopes that it cannot forge. On 450 nodes they take 30% off the median, and save no CPU. The first build lost there, since its quick failover fed on itself. A forwarder does not answer reads.
 - [Gathering messages on cold links](decisions/gathering.md). A busy loop's turns, and the log's syncs, start a gap apart. Writes to a link no longer stay a round trip apart.
 - [Keeping new locks only in a hash table](decisions/hashed-locks.md). Rejected: the trees of locks were a seventh of a node's profile, and taking them out gained nothing.
+- [Backups and restores in bulk](decisions/items-in-bulk.md). Items stay in their encoding from a node's scan to the backup and back, and a restore's batch is one effect and one sorted run. It still goes through the log.
 - [Links, the codec and the log's file](decisions/links-and-the-log.md). Slices on request, one decoder, and zeros in step with the log.
 - [Keeping merges out of the way](decisions/merges-out-of-the-way.md). Tables are freed in small steps, and a small store's oldest run is rewritten less often. The idle class gained most, but starved I/O, and was taken out.
 - [A router serves its nodes between its clients](decisions/nodes-between-clients.md). Under mixed traffic it takes about 0.7 ms off the median write, and about 1 ms off the p99 of an ordinary moment. Stalls still set the p99 of a whole run, so no higher rate within 10 ms is shown.

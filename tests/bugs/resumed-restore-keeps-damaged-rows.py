@@ -26,6 +26,8 @@ with (
     Cluster(nodes=3, racks=3, ranges=1, memory="128MiB", port=6500, base_port=7500) as target,
 ):
     wanted = {b"{acct:%04d}balance" % (2 * i): b"%d" % (1000 + i) for i in range(500)}
+    # The first batch is then written before the part's end is read.
+    wanted |= {b"{filler}%d" % i: b"x" * 600_000 for i in range(4)}
     assert set(source.conn().pipe([("SET", *pair) for pair in wanted.items()])) == {b"OK"}
     digest = source.ask("backup", "create", "--to", source.scratch / "monday")["digest"]
     readings = []

@@ -65,6 +65,10 @@ fn a_restore_loads_nothing_from_a_download_that_goes_wrong_after_its_check() {
         for pair in ["{a}key first", "{b}key second", "{d}key third"] {
             assert_eq!(call(&mut source.client(), &format!("SET {pair}")), Reply::ok());
         }
+        // The first batch is then written before the part's end is read.
+        for key in ["{e}1", "{e}2", "{e}3", "{e}4"] {
+            assert_eq!(source.client().insist(&["SET", key, &"x".repeat(600 << 10)]), Reply::ok());
+        }
         let made = bucket.sound_link().ask(&source, "backup create --to s3://bucket/a --plain");
         let readings = AtomicUsize::new(0);
         let link = bucket.link(move |bucket, request| {
@@ -78,7 +82,7 @@ fn a_restore_loads_nothing_from_a_download_that_goes_wrong_after_its_check() {
         let restore = format!("restore --from s3://bucket/a --digest {}", made["digest"].as_str().unwrap());
         assert_refused(link.run(&target, &restore), "checksum is wrong");
         link.ask(&target, &format!("{restore} --resume"));
-        assert_eq!(contents(&target), contents(&source));
+        assert!(contents(&target) == contents(&source));
     }
 }
 

@@ -75,3 +75,13 @@ fn the_batches_of_two_ranges_that_are_restored_together_get_tables_that_no_merge
     assert!(written.iter().filter(|path| path.exists()).count() >= 22);
     assert_eq!(contents(&mut store, Space::Data).unwrap().len(), 40_000 + 12_000);
 }
+
+#[test]
+fn a_batch_replaces_an_old_value_that_was_only_noted() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, value) = (open_store(dir.path()), [7; 5_000]);
+    store.keep_old(Space::Data, b"row", b"past");
+    store.write_sorted(Space::Past, &[(b"past", &value)]);
+    checkpoint(&mut store);
+    assert!(store.get(Space::Past, b"past") == Ok(Some(value[..].into())));
+}
