@@ -149,7 +149,7 @@
 - [The path of a write inside the nodes](decisions/the-path-of-a-write.md). The sealed bytes as the entry, one acknowledgment, and prefetching. **Not met:** the nodes take about twice their budget.
 - [What the slowest requests wait for](decisions/the-tail.md). Background work rests, and no longer yields. Idle priority and short turns of the router were tried.
 - [A router's threads follow its load](decisions/threads-by-load.md). A router takes another thread while one is full and has long turns, and gives it up afterwards. Connections change threads between two requests. The spare threads are gone.
-- [Turns, and busy homes](decisions/turns-and-busy-homes.md). Jams no longer lock banks, wide batches overlap, and a slow home gets fewer entries. Pipelined payments of two legs gain about 70%, and of four legs about 15%. The targets of twice and four times are missed.
+- [Turns, and busy homes](decisions/turns-and-busy-homes.md). Jams no longer lock banks, wide batches overlap, and a slow home gets fewer entries. Pipelined payments of four legs gain 40% on the release, and a backlog no longer collapses. The targets of twice and four times are missed.
 
 ## Decisions: storage
 

@@ -1,6 +1,6 @@
 # Turns, and busy homes
 
-> **Speed and scale.** Jams no longer lock banks, wide batches overlap, and a slow home gets fewer entries. Pipelined payments of two legs gain about 70%, and of four legs about 15%. The targets of twice and four times are missed.
+> **Speed and scale.** Jams no longer lock banks, wide batches overlap, and a slow home gets fewer entries. Pipelined payments of four legs gain 40% on the release, and a backlog no longer collapses. The targets of twice and four times are missed.
 
 ## The problem
 
@@ -41,11 +41,17 @@ Running `Lock`, `Decide` and `Finish` on three copies is 8% of all. So no work o
 
 ## What was built
 
-**Jams keep banks apart.** A payment that locked one customer stayed out of the line for jams. Two payments of one connection and one bank lock two, so they joined it, ran with those of other banks, and locked those banks. That blocked their other payments and kept the keys jammed. Any backlog makes such pairs. Now a command whose home is far busier than all that it locks has a line for that home.
+**Jams keep banks apart.** A payment that locked one customer stayed out of the line for jams. Two payments of one connection and one bank lock two, so they joined it, ran with those of other banks, and locked those banks. That blocked their other payments and kept the keys jammed. Any backlog makes such pairs. Now a command whose home is far busier than all that it locks, and whose payments each lock one tag, has a line for that home.
 
 **Turns.** Wide transactions with several busy keys all make the busiest the home, and take a lock there that guards nothing. Its holder asks for all its locks in one round, beside the `Decide` of the one before. It is an ordinary `Lock` on an empty id, so no message changed, and a dead router's turn is cleared away like any lock.
 
-**A slow home gets fewer entries.** Commits shared an entry only if they came in one turn of one thread. Each of 90 threads has 130 a second for the busiest bank, so hardly any did, and each brought most of a `Forget`. A command that had waited 440 ms never shared, so the bank's work grew just when it was late. Now commits gather for a third of a round trip while their home owes an answer, and late ones share with each other. Outcomes are forgotten every two round trips. In the driver's test, with 200 payments a second and trips of 60 ms, 400 commits take at most 110 entries.
+**A slow home gets fewer entries.** Commits shared an entry only if they came in one turn of one thread. Each of 90 threads has 130 a second for the busiest bank, so hardly any did, and each brought most of a `Forget`. A command that had waited 440 ms never shared, so the bank's work grew just when it was late. Now a bank's commits gather for half a round trip while their home owes an answer, and late ones share with each other. Outcomes are forgotten every two round trips.
+
+**Overload no longer feeds itself at a home.** With a first form of all that, 450 nodes still failed at 50,000 transfers a second, and even at 30,000. Writes took 130 ms there, and a bank's leader had a quarter of a core to spare. Reading the code showed three causes, of which none was measured alone:
+
+- Gathering was bounded at 30 ms, and forgetting at 80. Both bounds are now 200.
+- Each driver let one command past a full window every 20 ms, which makes 4,500 a second from 90. Now it does so only when that node has been sent nothing for two round trips.
+- If a `Forget` took 400 ms, the driver heeded the hints of its outcomes, and sent three more entries for each. Now it waits for the answer.
 
 ## Options, each by itself
 
@@ -72,8 +78,39 @@ Running `Lock`, `Decide` and `Finish` on three copies is 8% of all. So no work o
 
 The fourth row is the quickest on six cores, and was rejected. It makes all payments of a cluster one chain, so 450 nodes would serve no more than six.
 
+[A model](../../data/transactions/tests/busy_home.rs) has 90 real drivers pay one bank, over round trips of about 50 ms. It **assumes** that the bank's leader takes 60 µs for an entry and 20 for a payment. Cells give the thousands served in a second, and their median in ms. Late commands share in all its rows.
+
+| Offered | 12 | 15 | 25 | 45 |
+|---|---|---|---|---|
+| Commits of one turn share an entry | 10.0, 536 | 10.4, 860 | 10.6, 640 | 11.0, 945 |
+| And outcomes are forgotten every two trips | 12.0, 99 | 12.8, 438 | 13.2, 625 | 13.9, 672 |
+| And commits gather for a third of a trip | 12.0, 105 | 15.0, 105 | 25.0, 106 | 34.4, 372 |
+| **For half, with the wider bounds and fewer let past** | | 15.0, 110 | | 38.9, 171 |
+
+That leader's limit is 50,000 a second, with no cost for entries.
+
+## The result
+
+`scripts/transfers` ran on both builds in turns, for 2 s a trial, with three clusters side by side. This build also has other changes since the release. No answer was wrong.
+
+| Thousands a second | `99e6cc69` | Now |
+|---|---|---|
+| One bank, 1,024 connections | 16.2; 19.7; 19.5 | 20.8; 22.9; 24.7 |
+| The same, pipelined | 20.8; 29.6; 28.7 | 32.1; 33.5; 30.5 |
+| 32 banks and skewed customers, 1,024 | 12.5; 16.8; 17.7 | 15.5; 20.2; 21.1 |
+| The same, pipelined | 10.7; 16.2; 15.0 | 15.8; 17.5; 17.5 |
+| Four legs, 1,024 | 7.5; 7.1; 6.9 | **5.5; 6.7; 7.3** |
+| The same, pipelined | 7.9; 7.5; 8.0 | 10.8; 11.2; 10.9 |
+| 60,000 offered through 24 routers, on 24 cores | 2.0; 1.8; 2.9 | 27.9; 29.7; 31.1 |
+| One bank, as two nodes stop | 26.2; 23.3; 26.2 | 24.1; 23.5; 24.6 |
+| Beside 2,000 clients of a range that is down | 22.4; 24.3; 22.4 | **19.2; 20.9; 22.4** |
+| A lone client's p50, ms | 2.5; 3.2; 3.4 | **3.6; 3.3; 3.4** |
+
+In an earlier series, `899da59d` served 21.4; 16.1; 19.3 of those 60,000, so much of that gain came before this page. It made 9.7; 11.7; 10.4 in pipelines of two legs.
+
 ## What failed
 
+- **Lines for each home, and gathering, for payments of four legs.** A busy customer passed for a bank. The simulated overload below passed on one build, and did not recover on the next. Both are now only for a bank's payments, and six seeds of six serve 1,149 to 1,418 and recover.
 - **Turns for small commands that had met in a jam.** Four legs one by one fell from 7.0; 6.8; 7.2 to 5.4; 5.8; 5.5. The simulated overload of 50 equally busy customers served 717 in place of about 1,300, and did not recover. Now a transaction takes turns only if one of its commands would by itself, and if one tag stands out.
 - **Dating a holder by its turn,** so that it never has the one before resolved. With a head start of a second, about 1,020 payments failed in two runs of three. It keeps its true age, and ignores such hints for 100 ms.
 
@@ -81,9 +118,11 @@ The fourth row is the quickest on six cores, and was rejected. It makes all paym
 
 - I expected the overlap to give most of the gain. Ending the turn sooner gave none. On six nodes the next one's locks use the very loops that the `Decide` needs.
 - I took the line for jams to be slow because it is one line. It was slow because of what it locked.
+- I expected each driver's least window of eight steps to hold a busy bank near 10,000 a second. The model shows no such bound.
 
 ## What stands in the way
 
 - **Twice the transfers.** A customer's range needs two entries, and the bank's a part of one. To commit at the customer in one entry, the bank's balance would have to be known first. That depends on whether each earlier payment passed its floor, and the reply and the kept id hold it.
+- **Payments between banks on a large cluster.** The bank that is not the home gets a `Lock` and a `Finish` for each payment, and those share no entry.
 - **p99 of 10 ms.** At 8,000 a second a transfer takes 630 µs, and the six cores are as full as at the peak. Turns and packets take what steps leave.
 - **Four times the pipelined payments** would be 32,000 a second, or 190 µs each. They take 340 with four legs, and their chain allows 20,000 at most. Lending busy keys to one home would not end that chain, since wide batches also share cold ones.

@@ -86,7 +86,7 @@ pub struct Attempt {
     /// While it has its home's turn, the step that gives that up.
     turn: Option<Box<Finish>>,
     /// When it last sent a step.
-    round_ms: Millis,
+    pub round_ms: Millis,
     /// The line at whose head it is.
     pub line: Option<u64>,
     given: Vec<Effect>,

@@ -4,7 +4,8 @@
 //! transaction has all its locks by now, so none waits for another's ranges.
 //!
 //! Among a hundred drivers, each has too few for one turn to bring two. So while a home owes an answer, the next ones gather for a
-//! part of its round trip. The slower it gets, the fewer entries it is sent. A home that owes nothing is never waited for.
+//! part of its round trip. The slower it gets, the fewer entries it is sent. A home that owes nothing is never waited for, and
+//! only [anchored](crate::plan::Plan::is_anchored) transactions wait, since others may hold busy keys.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,7 @@ struct Entry {
     each: Vec<Decide>,
     /// The first and the last.
     deadlines_ms: (Millis, Millis),
+    is_urgent: bool,
     keys: usize,
     bytes: usize,
 }
@@ -67,7 +69,7 @@ impl Decisions {
     /// Returns the command if it must go by itself.
     pub fn add(
         &mut self,
-        attempt: usize,
+        (attempt, may_wait): (usize, bool),
         command: Command,
         deadline_ms: Millis,
         now_ms: Millis,
@@ -93,6 +95,7 @@ impl Decisions {
         };
         entry.attempts.push(attempt);
         entry.each.push(decide);
+        entry.is_urgent |= !may_wait;
         (entry.deadlines_ms, entry.keys, entry.bytes) =
             (deadlines_ms(entry), entry.keys + keys, entry.bytes + bytes);
         self.checked_ms = None;
@@ -105,9 +108,9 @@ impl Decisions {
         if self.checked_ms.replace(now_ms) == Some(now_ms) {
             return steps;
         }
-        for (home, entries) in Vec::from_iter(
-            self.gathered.extract_if(.., |home, _| self.owed.get(home).is_none_or(|it| it.is_due(now_ms))),
-        ) {
+        for (home, entries) in Vec::from_iter(self.gathered.extract_if(.., |home, entries| {
+            entries.iter().any(|it| it.is_urgent) || self.owed.get(home).is_none_or(|it| it.is_due(now_ms))
+        })) {
             let first = Owed { entries: 0, sent_ms: now_ms, heard_ms: now_ms, trip_ms: 0 };
             let owed = self.owed.entry(home.clone()).or_insert(first);
             (owed.entries, owed.sent_ms) = (owed.entries + entries.len(), now_ms);

@@ -79,7 +79,8 @@ struct Lane {
     window: Window,
     /// By the order in which they came to the gate.
     queue: BTreeMap<u64, Waiter>,
-    /// It lets one through at each review, even if it is full. That one's answer shows whether the node itself is slow.
+    /// Once it has been quiet it lets one through, even if it is full. That one's answer shows whether the node itself is slow. One
+    /// at every review would be 5,000 a second from a hundred drivers.
     owes_one: bool,
 }
 
@@ -139,8 +140,8 @@ impl Gate {
             {
                 refused.push(first.remove().work);
             }
-            *owes_one = !queue.is_empty();
-            self.stirred.extend(owes_one.then_some(at));
+            *owes_one = !queue.is_empty() && window.is_quiet(now_ms);
+            self.stirred.extend((!queue.is_empty()).then_some(at));
         }
         self.waiting -= refused.len();
         refused

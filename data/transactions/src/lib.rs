@@ -118,8 +118,8 @@ enum Request {
         attempts: Vec<usize>,
         trip: Trip,
     },
-    /// Nothing does. An outcome that is not forgotten grows old, and its leader names it again.
-    Forget,
+    /// An outcome that is not forgotten grows old, and its leader names it again.
+    Forget(Vec<Name>),
 }
 
 /// Locks that it failed to free would stay until their leader named them, so it is kept to be sent again.
@@ -165,6 +165,8 @@ pub struct Driver {
     unfinished: Vec<Finish>,
     /// The outcomes that each home is to forget, and since when the first has waited.
     finished: (BTreeMap<Bytes, Vec<Name>>, Millis),
+    /// Those, until their homes have answered. To heed a slow home's hints of them would bring it three more entries for each.
+    forgetting: foldhash::HashSet<Name>,
     next: Vec<Next>,
     done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
     counters: Counters,
@@ -283,7 +285,7 @@ impl Driver {
                 }
                 self.read_on(ranges, now, reading, progress);
             }
-            Request::Forget => {}
+            Request::Forget(names) => names.iter().for_each(|name| _ = self.forgetting.remove(name)),
         }
     }
 
@@ -291,6 +293,7 @@ impl Driver {
     pub fn handle_old(&mut self, ranges: &mut impl Ranges, now: Now, hint: Hint) {
         let is_left = match self.driven.get(&hint.name) {
             Some(&place) => self.attempts[place].has_failed,
+            None if hint.tag.is_none() && self.forgetting.contains(&hint.name) => false,
             None => hint.name.driver != self.id || !self.echoes.is_echo(hint.name.number, now.steady_ms),
         };
         if is_left {
@@ -330,16 +333,29 @@ impl Driver {
             self.begin(ranges, now);
         }
         for (attempts, trip, command, deadline_ms) in self.decisions.take(now.steady_ms) {
+            attempts.iter().for_each(|&it| self.attempts[it].round_ms = now.steady_ms);
             self.send(ranges, now, Request::Decisions { attempts, trip }, command, deadline_ms);
         }
         let (least_ms, most_ms) = FORGET_AFTER_MS;
-        if now.steady_ms < self.finished.1 + (2 * self.decisions.trip_ms).clamp(least_ms, most_ms) {
+        // UNTIL-SIGNED: a snapshot then pauses all commits until their outcomes are gone.
+        let is_urgent = || !ranges.has(Feature::SnapshotEpochs);
+        let waited_ms = now.steady_ms.saturating_sub(self.finished.1);
+        if self.finished.0.is_empty()
+            || waited_ms < least_ms
+            || (waited_ms < most_ms.min(2 * self.decisions.trip_ms) && !is_urgent())
+        {
             return;
         }
         for (home, names) in std::mem::take(&mut self.finished.0) {
             for names in names.chunks(FORGOTTEN_AT_ONCE) {
                 let forget = plan::step(&home, Ask::Forget(names.to_vec()));
-                self.send(ranges, now, Request::Forget, forget, now.steady_ms + CLEARING_PATIENCE_MS);
+                self.send(
+                    ranges,
+                    now,
+                    Request::Forget(names.to_vec()),
+                    forget,
+                    now.steady_ms + CLEARING_PATIENCE_MS,
+                );
             }
         }
     }
@@ -448,7 +464,7 @@ impl Driver {
             Request::Decisions { attempts, .. } => Some((Kind::Planned, attempts.len() as u32)),
             Request::Finish(_) => Some((Kind::Write, 1)),
             Request::Read { .. } => Some((Kind::Read, 1)),
-            Request::Step { .. } | Request::Forget => None,
+            Request::Step { .. } | Request::Forget(_) => None,
         };
         let sent = load.and_then(|load| self.gate.note_sent(ranges, key_of(&command), load, now.steady_ms));
         let request = self.requests.insert((request, sent)) as u32;
@@ -588,7 +604,9 @@ impl Driver {
                 Next::Send(purpose, command, deadline_ms) => {
                     let may_share = matches!(purpose, Purpose::Decide { may_share: true });
                     let alone = if may_share {
-                        self.decisions.add(place, command, deadline_ms, now.steady_ms)
+                        let may_wait =
+                            self.attempts[place].round().is_some_and(|(call, _)| call.plan.is_anchored);
+                        self.decisions.add((place, may_wait), command, deadline_ms, now.steady_ms)
                     } else {
                         Some(command)
                     };
@@ -629,6 +647,7 @@ impl Driver {
                 let (names, since_ms) = &mut self.finished;
                 *since_ms = if names.is_empty() { now.steady_ms } else { *since_ms };
                 names.entry(home).or_default().push(name);
+                self.forgetting.insert(name);
             }
         }
         if let Some((call, floor)) = retry {

@@ -77,7 +77,7 @@ pub const READ_TRIES: u32 = 16;
 
 /// Finished transactions are gathered for two round trips within these bounds, so that a busy home logs one `Forget` for many. A
 /// snapshot waits for them, and leaders name those that grow old.
-pub const FORGET_AFTER_MS: (Millis, Millis) = (10, 80);
+pub const FORGET_AFTER_MS: (Millis, Millis) = (10, 200);
 pub const FORGOTTEN_AT_ONCE: usize = 1_000;
 
 /// The sets of counters of how often keys are written, the counters in each, and the writes after which all are halved. So one in
@@ -108,8 +108,8 @@ pub const JOINING_TAGS: usize = 2;
 pub const SHARED_ENTRY_KEYS: usize = 200;
 pub const SHARED_ENTRY_BYTES: usize = 48 << 10;
 /// A busy home gets about this many entries of one driver in each of its round trips, and one at least so often.
-pub const ENTRIES_PER_TRIP: Millis = 3;
-pub const LONGEST_GATHERING_MS: Millis = 30;
+pub const ENTRIES_PER_TRIP: Millis = 2;
+pub const LONGEST_GATHERING_MS: Millis = 200;
 /// Those that share an entry all have the least time that any of them has left. None loses more than one in so many parts of that.
 pub const SHARED_DEADLINE_PARTS: Millis = 6;
 /// Commands of one millisecond get ages a microsecond apart, which may run ahead of the date by this many.

@@ -52,7 +52,8 @@ pub struct Plan {
     /// The busiest key that it locks for itself alone. A command with watches has none, since it cannot run
     /// together with others.
     pub contended: Option<Bytes>,
-    /// Its home is far busier than all that it locks. To run it with commands of another home would lock that busy key.
+    /// Its home is far busier than all that it locks, and each of its operations locks one tag at most. So it is a bank's payments,
+    /// and to run it with commands of another home would lock the bank.
     pub is_anchored: bool,
     pub takes_turns: bool,
     decide: Decide,
@@ -153,7 +154,12 @@ impl Plan {
         let busiest =
             exclusive.filter(|it| may_share && it.space == Space::Data).max_by_key(|it| heat.count(it));
         let contended = busiest.map(|want| want.key.clone());
-        let is_anchored = home_heat / HEAT_TOLERANCE >= locked_heat.max(1);
+        let locks_one = |op: &Op| {
+            let mut others = op.keys().map(|key| keys::group(key)).filter(|&tag| *tag != *home);
+            others.next().is_none_or(|first| others.all(|tag| tag == first))
+        };
+        let is_anchored = home_heat / HEAT_TOLERANCE >= locked_heat.max(1)
+            && (locks.len() == 1 || decide.ops.iter().all(locks_one));
         let (mut cold, mut hot): (Vec<_>, Vec<_>) =
             locks.into_iter().partition(|(_, lock)| lock.wants.iter().all(|it| heat.of(it) == 0));
         // Transactions that each took some of many hot keys would mostly wait for each other, and start again.

@@ -24,6 +24,7 @@ pub struct Window {
     is_stalled: bool,
     /// When the latest of the answered steps was sent.
     pub answered_through_ms: Millis,
+    last_sent_ms: Millis,
     base_ms: Option<Millis>,
     period: Period,
 }
@@ -50,6 +51,7 @@ impl Default for Window {
             expected,
             is_stalled,
             answered_through_ms: 0,
+            last_sent_ms: 0,
             base_ms,
             period,
         }
@@ -59,6 +61,11 @@ impl Default for Window {
 impl Window {
     pub fn is_full(&self) -> bool {
         self.is_stalled || (self.unanswered + self.expected) as f32 >= self.size
+    }
+
+    /// Whether it has been sent nothing for as long as a step should take.
+    pub fn is_quiet(&self, now_ms: Millis) -> bool {
+        now_ms >= self.last_sent_ms + self.target_ms()
     }
 
     pub fn base_ms(&self) -> Option<Millis> {
@@ -80,7 +87,7 @@ impl Window {
             Some((sent_ms, count)) if *sent_ms == filed_ms => *count += steps,
             _ => self.sent.push_back((filed_ms, steps)),
         }
-        self.unanswered += steps;
+        (self.unanswered, self.last_sent_ms) = (self.unanswered + steps, filed_ms);
         self.expected = self.expected.saturating_sub(if was_expected { steps } else { 0 });
         self.period.most_used = self.period.most_used.max(self.unanswered + self.expected);
         filed_ms

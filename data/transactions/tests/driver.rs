@@ -434,13 +434,29 @@ fn jammed_batches_of_different_banks_never_lock_a_bank() {
         rig.answer(later, Told::Refused(Fault::ReadsTooMuch));
         rig.driver.advance(&mut rig.asked, at(passed_ms + 20));
         for (at, bank) in ["y", "z"].into_iter().cycle().take(8).enumerate() {
-            rig.set(&[&format!("f{at}"), &format!("g{at}"), bank]);
+            let pay = |customer: String| Write::Delete { keys: vec![customer.into(), bank.into()] }.into();
+            let ops = vec![pay(format!("f{at}")), pay(format!("g{at}"))];
+            rig.driver.submit_batch(
+                &mut rig.asked,
+                NOW,
+                (0, PATIENCE_MS),
+                Command::Atomic { watches: Vec::new(), ops },
+            );
         }
         assert!(rig.driver.waiting() > 0, "the banks are jammed");
         while !rig.asked.0.is_empty() {
-            assert_eq!(rig.count(|step| step.tag == "y" || step.tag == "z"), 0);
-            rig.answer(at(passed_ms + 20), Told::Refused(Fault::ReadsTooMuch));
+            let (request, TagStep { tag, ask }) = rig.asked.0.remove(0);
+            let is_lock = matches!(ask, Ask::Lock(_));
+            assert!(!is_lock || (tag != "y" && tag != "z"), "it locks a bank");
+            let result = if is_lock {
+                Ok(Reply::Across(Told::Granted(Vec::new()).into()).into())
+            } else {
+                Err(Failure::Overloaded)
+            };
+            rig.driver.absorb(&mut rig.asked, at(passed_ms + 20), request, result);
+            rig.driver.advance(&mut rig.asked, at(passed_ms + 20));
         }
+        assert_eq!(rig.driver.waiting(), 0);
     }
 }
 
@@ -482,15 +498,44 @@ fn entries_at_home(gap_ms: Millis, lock_ms: Millis, trip_ms: Millis) -> (usize, 
 #[test]
 fn a_slow_home_gets_few_entries_even_of_late_commands_and_a_quick_or_idle_one_is_not_waited_for() {
     let (commits, _, kept_ms) = entries_at_home(5, 1, 60);
-    assert!(commits <= 110 && kept_ms <= 20, "{commits} entries, and a wait of {kept_ms} ms");
+    assert!(commits <= 75 && kept_ms <= 30, "{commits} entries, and a wait of {kept_ms} ms");
     let (late, ..) = entries_at_home(20, 600, 90);
-    assert!(late <= 70, "{late} entries");
+    assert!(late <= 50, "{late} entries");
     assert_eq!([entries_at_home(1, 1, 2).2, entries_at_home(100, 1, 60).2], [0, 0]);
 }
 
 #[test]
 fn a_slow_home_is_seldom_told_to_forget() {
-    assert!((1..=25).contains(&entries_at_home(5, 1, 60).1));
+    assert!((1..=18).contains(&entries_at_home(5, 1, 60).1));
+}
+
+#[test]
+fn a_slow_homes_hints_of_an_outcome_are_heeded_only_once_it_has_failed_to_forget_that() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "z"]);
+    rig.grant();
+    let decided = rig.answer(NOW, Told::Decided { values: vec![Value::Ok], read: Some(Vec::new()) });
+    rig.answer(NOW, Told::Done);
+    rig.driver.advance(&mut rig.asked, at(20));
+    let (forget, _) = rig.asked.0.remove(0);
+    let hint = Hint { name: decided[0].decisions()[0].name, home: "z".into(), tag: None };
+    [100, 900].into_iter().for_each(|ms| rig.driver.handle_old(&mut rig.asked, at(ms), hint.clone()));
+    assert!(rig.asked.0.is_empty());
+    rig.driver.absorb(&mut rig.asked, at(900), forget, Err(Failure::Unavailable));
+    [1_000, 1_400].into_iter().for_each(|ms| rig.driver.handle_old(&mut rig.asked, at(ms), hint.clone()));
+    assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Find { .. }, .. })]));
+}
+
+#[test]
+fn a_distant_node_that_is_full_gets_one_more_command_in_two_trips_and_not_at_every_review() {
+    let mut rig = Rig::default();
+    rig.set(&["a", "z"]);
+    rig.answer(at(100), Told::Refused(Fault::ReadsTooMuch));
+    (0..1_000).for_each(|at| rig.set(&[&format!("b{at}"), "z"]));
+    (120..300).step_by(20).for_each(|ms| rig.driver.advance(&mut rig.asked, at(ms)));
+    rig.asked.0.clear();
+    (600..900).step_by(20).for_each(|ms| rig.driver.advance(&mut rig.asked, at(ms)));
+    assert!((1..=2).contains(&rig.asked.0.len()), "{}", rig.asked.0.len());
 }
 
 /// A reader's router, with a range for each key.
