@@ -8,6 +8,8 @@
 
 The design had each part of a backup note its range's stamp. That changes the backup's format, and does not say where in the archive to begin, since an idle range's stamp may be years old. Instead the entry that opens a backup's snapshot makes a record. A record is replayed if its home's mark came before it. Marks that cover every key also prove that the archive reaches back far enough. The backup's date only says where to start looking.
 
+[Snapshots by epochs](snapshots-by-epochs.md) let a `Finish` follow its range's opening and yet be in the snapshot. That changes nothing here. A transaction is one record, made where its home decides it, so the home's mark says whether the backup has it. The mark must be made by the entry that opens the snapshot.
+
 ## No delta twice
 
 | Option | Verdict |
@@ -37,4 +39,4 @@ Our first thought was that promoting is `restore --resume --until end`. But a fo
 
 Closed keys kept their ids for ever, which suits hours and not months. A standby's ids now expire.
 
-**Not built:** reads on a standby, a standby that keeps its own copy of the archive, and sharing one standby's replay among machines.
+**Not built:** reads on a standby, and a standby that keeps its own copy of the archive. [Folding beats, and shares](a-standby-that-keeps-up.md), came later.

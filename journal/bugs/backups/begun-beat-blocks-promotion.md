@@ -4,7 +4,7 @@
 
 **How it shows.** Every promotion fails, and names no way on. So it does with no archive at all.
 
-**Cause.** A promotion replays from the range that is furthest behind, and no range can go back. A range that had no changes is told how far it is only every 2 s, so even beats that are whole in every range are needed.
+**Cause.** A promotion replays from the range that is furthest behind, and no range can go back. A range that had no changes is told how far it is only every 2 s, so even beats that are whole in every range are needed. With [shares](../../decisions/a-standby-that-keeps-up.md), so are all beats between the one that is furthest behind and the one that is furthest on.
 
 **What failed.** A slip, `--allow torn-at-NUMBER`, moved the ranges that were behind to the furthest one's stage. It was undone, since its independent test found four faults, each in 3 runs of 3:
 
