@@ -172,6 +172,7 @@
 
 ## Decisions: the data path
 
+- [A standby that keeps up](decisions/a-standby-that-keeps-up.md). One command takes a range through many beats, threads read and send, and shares divide the ranges. At 30,000 ranges it catches up and is promoted 11 times as fast. At 180,000, one machine reached 366,000 of the 450,000 writes a second that we wanted.
 - [The agreed image](decisions/agreed-image.md). A copy takes only data on which two voters agree.
 - [An altered copy must not outvote a sound one](decisions/altered-copies.md). A copy remembers its ancestors until it has been compared. **Later reversed** by the agreed image. A settlement ends a tie.
 - [A snapshot's id proves its moment](decisions/an-id-that-proves-its-moment.md). The id is a hash over every range's last change and a secret, so no leader can open it early or late.

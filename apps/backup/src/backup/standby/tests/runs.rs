@@ -101,6 +101,15 @@ fn shares_divide_the_ranges_evenly_whenever_they_start_and_though_some_run_twice
     }
 }
 
+/// Splits have moved its place since the labels were dealt, so it would now be dealt to a share that will not look again.
+#[test]
+fn a_share_keeps_a_range_that_has_lost_its_label() {
+    let [first, second] = [1, 2].map(|index| Share { index, count: 2 });
+    let runs = [label_of(first) + 5, 0, label_of(second) + 5];
+    let own = Some(label_of(first) + 6);
+    assert_eq!(claim_for_share(&runs, first, 6, true).unwrap(), Claim::Take(vec![own, own, None]));
+}
+
 #[test]
 fn another_number_of_shares_ends_the_earlier_followers() {
     for seed in 0..300 {
