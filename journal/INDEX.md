@@ -55,6 +55,7 @@
 - [Asking before a transaction is torn](decisions/torn-transactions.md). A rebuild, or a restore of some keys, stops for `--allow torn`, but only in a cluster that has run a transaction across tags.
 - [`submit` waits out what a decision ends](decisions/waiting-out.md). A rebuild or a vouched start waits until a cut-off node has stopped serving, and costs nothing when it has already.
 - [What one key may cost a process](decisions/what-a-key-may-cost.md). Kind and size first, and a share for each key.
+- [Where a request waits](decisions/where-a-request-waits.md). Leaders give an account of each attempt, and routers divide every request's time into nine phases that add up.
 
 ## Decisions: routers and commands
 
@@ -77,6 +78,7 @@
 - [One record for a request, in its encoding](decisions/one-record.md). Commands and replies stay encoded, and a tag keeps one command in flight. **Not met:** a router's budget, by a factor of two.
 - [One rule for what fails with a write, and two for `WATCH`](decisions/one-rule-for-failures.md). One queue of dependencies for each connection, in place of four mechanisms, and no more guessing at repeats.
 - [Outcomes in the access log](decisions/outcomes-in-the-access-log.md). Each logged write gets a number, its `ONCE` id, and a second line with its outcome, for which nothing waits.
+- [Payments before batch jobs](decisions/payments-before-batch-jobs.md). A background transaction gives single locks back to whoever waits, and its steps trickle. It holds at 300 payments a second. **A job on every account of a busy bank still hurts.**
 - [A pipeline's commands across tags](decisions/pipelines-across-tags.md). A command takes a seat in each tag's lane, and takes along the commands that wait only for it.
 - [Pipelines: one command in flight for each tag, and the rest in a batch](decisions/pipelines.md). One command in flight for each tag, and the rest in a batch.
 - [Reads across tags](decisions/reads-across-tags.md). Ask two copies whether the keys have changed since a point in their logs, and let the one range that has changed be the moment.

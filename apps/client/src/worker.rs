@@ -102,7 +102,7 @@ impl Worker {
             if contents.closed
                 && contents.asleep
                 && self.calls.is_empty()
-                && self.dispatcher.transactions().is_idle()
+                && !self.dispatcher.has_transactions()
             {
                 drop(contents);
                 return self.dispatcher.router.save();

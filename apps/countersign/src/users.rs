@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, IsTerminal, Read};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -63,6 +64,12 @@ struct Rights {
     /// Let it delete whole spans of its keys with DELRANGE
     #[arg(long, conflicts_with_all = ["read_only", "add_only", "write_once"])]
     delete_spans: bool,
+    /// Have its commands give way to all other users', as a batch job's should
+    #[arg(long)]
+    background: bool,
+    /// Let its commands name at most this many keys a second, on each router
+    #[arg(long, value_name = "KEYS")]
+    rate: Option<NonZeroU32>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -94,12 +101,20 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
         }
         Action::Add {
             name,
-            rights: Rights { read_only, prefixes, add_only, write_once, delete_spans },
+            rights: Rights { read_only, prefixes, add_only, write_once, delete_spans, background, rate },
             source,
         } => {
             ensure!(all.iter().all(|user| user.name != name), "the user {name:?} exists; remove it first");
-            let mut user =
-                User { read_only, prefixes, add_only, write_once, delete_spans, ..users::create(&name, &[]) };
+            let mut user = User {
+                read_only,
+                prefixes,
+                add_only,
+                write_once,
+                delete_spans,
+                background,
+                rate,
+                ..users::create(&name, &[])
+            };
             users::check(&user).map_err(anyhow::Error::msg)?;
             let password = source.assign(&mut user)?;
             all.push(user);
@@ -142,10 +157,20 @@ fn find(all: &[User], name: &str, path: &Path) -> Result<usize> {
 
 fn list(all: &[User], json: bool) {
     if json {
-        let entry = |User { name, read_only, prefixes, add_only, write_once, delete_spans, .. }: &User| {
+        let entry = |User {
+                         name,
+                         read_only,
+                         prefixes,
+                         add_only,
+                         write_once,
+                         delete_spans,
+                         background,
+                         rate,
+                         ..
+                     }: &User| {
             json!({
                 "name": name, "read_only": read_only, "prefixes": prefixes, "add_only": add_only, "write_once": write_once,
-                "delete_spans": delete_spans
+                "delete_spans": delete_spans, "background": background, "rate": rate
             })
         };
         return say_json(&all.iter().map(entry).collect::<Vec<_>>());
@@ -163,7 +188,9 @@ fn list(all: &[User], json: bool) {
             _ => "read, write",
         };
         let allowed = if user.prefixes.is_empty() { "*".into() } else { keys(&user.prefixes) };
-        [user.name.clone(), may.into(), allowed, keys(&user.write_once)]
+        let background = if user.background { ", in the background" } else { "" };
+        let rate = user.rate.map(|rate| format!(", {rate} keys a second")).unwrap_or_default();
+        [user.name.clone(), format!("{may}{background}{rate}"), allowed, keys(&user.write_once)]
     };
     say_table(["USER", "MAY", "KEYS", "WRITE-ONCE"], all.iter().map(row));
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::items::Items;
 use crate::restore::{RestoreStep, Standing};
 use crate::snapshot::{At, Manage, Managed, RangeReply, RangeStep, Read};
-use crate::transaction::{Ask, Decide, Lock, Since, TagStep, Told};
+use crate::transaction::{self, Ask, Decide, Lock, Manner, Since, TagStep, Told};
 use crate::wire::replica::Cursor;
 use crate::{Bytes, RangeId, Span};
 
@@ -429,9 +429,17 @@ impl Command {
         let Command::Across(step) = self else { return None };
         match step.ask {
             Ask::Lock(Lock { since, name, .. }) | Ask::Decide(Decide { since, name, .. }) => {
-                Some((since, name.driver))
+                Some((transaction::age(since), name.driver))
             }
             _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn manner(&self) -> Manner {
+        match self {
+            Command::Across(step) if let Ask::Lock(lock) = &step.ask => Manner::of(lock.since),
+            _ => Manner::Plain,
         }
     }
 

@@ -1,5 +1,7 @@
 //! The one rate limit, the one back-off and the one rule for gathering.
 
+use std::num::NonZeroU32;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,47 @@ impl Bucket {
     fn spent_milli_at(&self, now_ms: Millis, rate: Rate) -> u64 {
         self.spent_milli.saturating_sub(now_ms.saturating_sub(self.counted_ms).saturating_mul(rate.per_s))
     }
+}
+
+/// A bucket that all of a process's threads spend from. Its clones share it, and it is no part of its owner's value.
+#[derive(Clone, Debug, Default)]
+pub struct SharedBucket(Arc<Mutex<Bucket>>);
+
+impl PartialEq for SharedBucket {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for SharedBucket {}
+
+/// How much one user may ask of a router.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance<'a> {
+    pub per_s: NonZeroU32,
+    pub bucket: &'a SharedBucket,
+}
+
+impl Allowance<'_> {
+    /// Spends `cost`, and returns how long to wait until all earlier spending is paid for. It spends nothing if that is over `most_ms`.
+    pub fn book(&self, now_ms: Millis, cost: u64, most_ms: Millis) -> Option<Millis> {
+        let (per_s, mut bucket) =
+            (self.per_s.get().into(), self.bucket.0.lock().unwrap_or_else(PoisonError::into_inner));
+        // What is due between two ticks may go at once.
+        let wait_ms = (bucket.spent_milli_at(now_ms, Rate { per_s, burst: 0 }) / per_s)
+            .saturating_sub(crate::machine::TICK_MS);
+        (wait_ms <= most_ms).then(|| {
+            bucket.charge(now_ms, Rate { per_s, burst: 0 }, cost);
+            wait_ms
+        })
+    }
+}
+
+/// What sets a user's commands apart from others'.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Terms<'a> {
+    pub is_background: bool,
+    pub allowance: Option<Allowance<'a>>,
 }
 
 /// Waits that double from `first_ms` up to `most_ms`.

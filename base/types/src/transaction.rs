@@ -69,6 +69,35 @@ pub struct Lock {
     pub is_only_one: bool,
 }
 
+/// How a transaction treats those that want its locks. It takes the two highest bits of a lock's `since`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    Plain,
+    /// A background transaction's lock queues behind others, and its router gives it back to any that wants it.
+    Yielding,
+    /// One that has yielded for long enough queues by its age. Its router is still told who waits.
+    Firm,
+}
+
+const AGE_BITS: u32 = 62;
+
+impl Manner {
+    #[inline]
+    pub fn of(since: Since) -> Self {
+        [Self::Plain, Self::Yielding, Self::Firm, Self::Plain][(since >> AGE_BITS) as usize]
+    }
+
+    pub fn mark(self, since: Since) -> Since {
+        age(since) | (self as Since) << AGE_BITS
+    }
+}
+
+/// Without its [`Manner`].
+#[inline]
+pub fn age(since: Since) -> Since {
+    since & ((1 << AGE_BITS) - 1)
+}
+
 /// What a command does with one row: a client's key, or a `ONCE` id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {

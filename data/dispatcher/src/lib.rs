@@ -3,7 +3,9 @@
 //! Whatever serves clients hosts one [`Dispatcher`]: it submits commands, runs the dispatcher as a [`Machine`], and
 //! collects results. A command for one range passes straight through to the router.
 
+mod background;
 mod date;
+mod rated;
 mod repeats;
 mod wide;
 
@@ -13,10 +15,11 @@ use std::sync::Arc;
 use countersign_router::{LEAST_FORWARDERS, Router, decode};
 use countersign_snapshots::Driver as Snapshots;
 pub use countersign_transactions::Counters as TransactionCounters;
-use countersign_transactions::{Driver as Transactions, Ranges};
+use countersign_transactions::{Driver as Transactions, FORSAKEN_MS, Ranges};
 use countersign_types::command::{Command, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::encoded::{EncodedCommand, EncodedReply, Form};
+use countersign_types::rate::{Allowance, Terms};
 use countersign_types::spent::Spent;
 use countersign_types::transaction::Ask;
 use countersign_types::wire::transactions::TransactionMessage;
@@ -25,11 +28,13 @@ use countersign_types::{
     Role,
 };
 
+use background::Background;
 use date::Date;
+use rated::{Held, Rated, WIDE_KEYS_PER_S, WideReads};
 use repeats::{Repeats, Verdict};
 use wide::{Submitted, Turn, WideWrites};
 
-/// Its own requests have the tags from this one up: those for repeats, for transactions, and last for snapshots. Callers' tags
+/// Its own requests have the tags from this one up: those for repeats, for the background, for transactions, and last for snapshots. Callers' tags
 /// must be lower.
 const FIRST_OWN_TAG: u64 = u64::MAX << 34;
 const FIRST_STEP_TAG: u64 = u64::MAX << 33;
@@ -49,6 +54,9 @@ pub struct Dispatcher {
     called_ms: Millis,
     snapshots: Snapshots,
     transactions: Transactions,
+    background: Background,
+    rated: Rated,
+    wide_reads: WideReads,
     wide: WideWrites,
     repeats: Repeats,
     date: Date,
@@ -70,6 +78,9 @@ impl Dispatcher {
             called_ms: 0,
             snapshots,
             transactions,
+            background: Background::new(!seed),
+            rated: Rated::default(),
+            wide_reads: WideReads::default(),
             wide: WideWrites::default(),
             repeats: Repeats::default(),
             date: Date::default(),
@@ -90,9 +101,59 @@ impl Dispatcher {
             command if command.form == Form::Snapshots => {
                 self.snapshots.submit(&mut self.router, now, tag, command.decode())
             }
+            command
+                if matches!(command.form, Form::Across | Form::Batch)
+                    && self.wide_reads.includes(&command, now.steady_ms) =>
+            {
+                let held = Held { tag, command, is_background: false, since_ms: now.steady_ms };
+                let bucket = self.wide_reads.bucket.clone();
+                self.hold(held, Allowance { per_s: WIDE_KEYS_PER_S, bucket: &bucket })
+            }
             command if command.form == Form::Across => self.submit_across(now, tag, command.decode()),
             command if command.form == Form::Batch => self.admit(now, tag, command.decode(), true),
             command => self.router.submit(now, tag, command),
+        }
+    }
+
+    /// The same for a command of a user who has such terms.
+    pub fn submit_on(&mut self, terms: Terms, now: Now, tag: u64, command: EncodedCommand) {
+        self.note_sent(now, tag, &command);
+        let held = Held { tag, command, is_background: terms.is_background, since_ms: now.steady_ms };
+        match terms.allowance {
+            None => self.release(now, held),
+            Some(allowance) => self.hold(held, allowance),
+        }
+    }
+
+    fn hold(&mut self, held: Held, allowance: Allowance) {
+        let tag = held.tag;
+        if !self.rated.hold(held, &allowance, longest_wait_ms(&self.router)) {
+            self.done.push_back((tag, Err(Failure::Overloaded), Some(Spent::default())));
+        }
+    }
+
+    fn release(&mut self, now: Now, Held { tag, command, is_background, since_ms }: Held) {
+        let (patience_ms, is_batch) = (self.router.patience_ms(), command.form == Form::Batch);
+        match command.form {
+            Form::Snapshots => self.snapshots.submit(&mut self.router, now, tag, command.decode()),
+            Form::Across | Form::Batch => {
+                let submitted = Submitted { tag, command: command.decode(), is_batch, since_ms, patience_ms };
+                if is_background {
+                    self.background.driver.timing.start(tag, since_ms);
+                    self.set_date(now, &submitted.command);
+                    self.background.submit_across(submitted, false);
+                } else {
+                    self.admit_since(now, submitted);
+                }
+            }
+            _ if is_background => self.background.submit(&mut self.router, now, (tag, since_ms), command),
+            _ => self.router.submit_within(
+                now,
+                tag,
+                command,
+                (since_ms + patience_ms).saturating_sub(now.steady_ms),
+                false,
+            ),
         }
     }
 
@@ -111,11 +172,17 @@ impl Dispatcher {
     /// settle that for as long as it is asked every second or so.
     pub fn is_in_doubt(&mut self, now: Now, tag: u64) -> bool {
         self.transactions.is_in_doubt(&mut Steps(&mut self.router), now, tag)
+            || self.background.drive(&mut self.router, |driver, ranges| driver.is_in_doubt(ranges, now, tag))
     }
 
     /// Spends no more on the commands across tags that are still waiting to begin for these callers.
     pub fn forsake(&mut self, now: Now, has_hung_up: impl Fn(u64) -> bool) {
         self.transactions.forsake(now, |tag| tag < FIRST_OWN_TAG && has_hung_up(tag));
+        let is_forsaken = |tag, since_ms| now.steady_ms >= since_ms + FORSAKEN_MS && has_hung_up(tag);
+        self.background.refuse(|it| is_forsaken(it.tag, it.since_ms));
+        let forsaken = self.rated.extract(|it| is_forsaken(it.tag, it.since_ms));
+        self.done
+            .extend(forsaken.into_iter().map(|tag| (tag, Err(Failure::Overloaded), Some(Spent::default()))));
     }
 
     #[inline]
@@ -124,9 +191,14 @@ impl Dispatcher {
     }
 
     fn admit(&mut self, now: Now, tag: u64, command: Command, is_batch: bool) {
-        self.transactions.timing.start(tag, now.steady_ms);
         let (since_ms, patience_ms) = (now.steady_ms, self.router.patience_ms());
-        match self.wide.join(Submitted { tag, command, is_batch, since_ms, patience_ms }) {
+        self.admit_since(now, Submitted { tag, command, is_batch, since_ms, patience_ms });
+    }
+
+    fn admit_since(&mut self, now: Now, submitted: Submitted) {
+        self.wide_reads.note(&submitted.command, now.steady_ms);
+        self.transactions.timing.start(submitted.tag, submitted.since_ms);
+        match self.wide.join(submitted) {
             Some(narrow) => self.drive(now, narrow),
             None => self.give_turns(now),
         }
@@ -145,16 +217,21 @@ impl Dispatcher {
     }
 
     fn drive(&mut self, now: Now, Submitted { tag, command, is_batch, since_ms, patience_ms }: Submitted) {
-        let caller = (tag, patience_ms - now.steady_ms.saturating_sub(since_ms));
+        let caller = (tag, (since_ms + patience_ms).saturating_sub(now.steady_ms));
+        self.set_date(now, &command);
+        match is_batch {
+            true => self.transactions.submit_batch(&mut Steps(&mut self.router), now, caller, command),
+            false => self.transactions.submit(&mut Steps(&mut self.router), now, caller, command),
+        }
+    }
+
+    fn set_date(&mut self, now: Now, command: &Command) {
         if self.date.is_due(now) && Steps(&mut self.router).may_lock() {
             let map = self.router.log().map();
             self.dating = map.voters(map.route(command.route())).iter().map(|seat| seat.node).collect();
         }
         self.transactions.date_error_ms = now.unix_ms.wrapping_sub(self.date.unix_ms(now)) as i64;
-        match is_batch {
-            true => self.transactions.submit_batch(&mut Steps(&mut self.router), now, caller, command),
-            false => self.transactions.submit(&mut Steps(&mut self.router), now, caller, command),
-        }
+        self.background.driver.date_error_ms = self.transactions.date_error_ms;
     }
 
     /// The next result and its tag.
@@ -208,8 +285,20 @@ impl Dispatcher {
     pub fn is_idle(&self) -> bool {
         self.router.unsettled() == 0
             && self.done.is_empty()
-            && self.transactions.is_idle()
+            && !self.has_transactions()
+            && self.rated.is_empty()
             && !self.wide.has_waiting()
+    }
+
+    /// Whether a driver has steps left, which may come after their replies.
+    #[inline]
+    pub fn has_transactions(&self) -> bool {
+        !self.transactions.is_idle() || !self.background.is_idle()
+    }
+
+    /// Those of the background's driver, how many commands wait for it, and how many locks it has given back.
+    pub fn background(&self) -> (&TransactionCounters, usize, u64) {
+        (self.background.driver.counters(), self.background.waiting(), self.background.yielded())
     }
 
     pub fn transactions(&self) -> &Transactions {
@@ -220,8 +309,12 @@ impl Dispatcher {
     #[inline]
     fn poll_router(&mut self, now: Now) -> Option<(u64, Result<EncodedReply, Failure>)> {
         loop {
-            match self.router.poll_encoded()? {
-                (tag, result) if tag >= FIRST_STEP_TAG => self.absorb(now, tag, result),
+            let (tag, result) = self.router.poll_encoded()?;
+            self.background.note_result(&self.router, now, tag);
+            match (tag, result) {
+                (tag, result) if tag >= FIRST_STEP_TAG || Background::owns(tag) => {
+                    self.absorb(now, tag, result)
+                }
                 callers => {
                     self.spent = Some(self.router.spent());
                     return Some(callers);
@@ -234,6 +327,8 @@ impl Dispatcher {
     fn absorb(&mut self, now: Now, tag: u64, result: Result<EncodedReply, Failure>) {
         if Snapshots::owns(tag) {
             self.snapshots.absorb(&self.router, now, tag, decode(result));
+        } else if Background::owns(tag) {
+            self.background.absorb(&mut self.router, now, tag, result);
         } else {
             self.transactions.timing.step = self.router.spent();
             self.transactions.absorb(&mut Steps(&mut self.router), now, tag as u32, result);
@@ -244,25 +339,53 @@ impl Dispatcher {
         self.transactions.advance(&mut Steps(&mut self.router), now);
         let done = self.transactions.poll_done().inspect(|(tag, _)| self.wide.leave(*tag));
         self.spent = done.as_ref().and_then(|(tag, _)| self.transactions.timing.stop(*tag, now.steady_ms));
+        if done.is_none()
+            && let Some((tag, result, spent)) = self.background.poll_done(now)
+        {
+            self.spent = spent;
+            return Some((tag, result));
+        }
         done.or_else(|| {
             self.snapshots.poll(&mut self.router, now).map(|(tag, result)| (tag, result.map(Into::into)))
         })
     }
 
     fn handle_hints(&mut self, now: Now, from: Peer, message: TransactionMessage, out: &mut Outbox) {
-        let (driver, steps) = (&mut self.transactions, &mut Steps(&mut self.router));
+        let (driver, background, router) = (&mut self.transactions, &mut self.background, &mut self.router);
+        let background_id = background.driver.id();
         match message {
             TransactionMessage::Old(hints) => {
                 out.send(from, TransactionMessage::Alive);
-                hints.into_iter().for_each(|hint| driver.handle_old(steps, now, hint));
+                for hint in hints {
+                    match hint.name.driver == background_id {
+                        true => {
+                            background.drive(router, |driver, ranges| driver.handle_old(ranges, now, hint))
+                        }
+                        false => driver.handle_old(&mut Steps(router), now, hint),
+                    }
+                }
             }
             TransactionMessage::InTheWay(hints) => {
-                hints.into_iter().for_each(|hint| driver.handle_in_the_way(steps, now, hint))
+                for hint in hints {
+                    match hint.name.driver == background_id {
+                        true => background
+                            .drive(router, |driver, ranges| driver.handle_in_the_way(ranges, now, hint)),
+                        false => driver.handle_in_the_way(&mut Steps(router), now, hint),
+                    }
+                }
+            }
+            TransactionMessage::Wanted { name, tag, since } => {
+                background.handle_wanted(router, now, (name, tag), since)
             }
             TransactionMessage::Date { asked_ms, unix_ms } => self.date.note(now, from.id, asked_ms, unix_ms),
             TransactionMessage::Alive | TransactionMessage::AskDate(_) => {}
         }
     }
+}
+
+/// How long a command may wait to begin, and still have time to run.
+fn longest_wait_ms(router: &Router) -> Millis {
+    router.patience_ms() / 5 * 3
 }
 
 /// The router, as the driver of transactions uses it.
@@ -330,13 +453,27 @@ impl Machine for Dispatcher {
 
     /// A transaction takes its next step in the turn in which the last has ended, whenever its host collects results.
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        while let Some(held) = self.rated.next(now.steady_ms) {
+            self.release(now, held);
+        }
         self.give_turns(now);
         self.dating.drain(..).for_each(|node| out.send(node, TransactionMessage::AskDate(now.steady_ms)));
-        if !self.transactions.is_idle() {
+        if self.has_transactions() {
             while let Some((tag, result)) = self.poll_router(now) {
                 self.done.push_back((tag, result, self.spent));
             }
             self.transactions.advance(&mut Steps(&mut self.router), now);
+            while let Some(read) = self.transactions.poll_wide_read() {
+                self.transactions.timing.hand_over(
+                    read.tag,
+                    &mut self.background.driver.timing,
+                    now.steady_ms,
+                );
+                self.background.submit_across(read, true);
+            }
+            if !self.background.is_idle() {
+                self.background.advance(&mut self.router, now);
+            }
         }
         self.router.flush(now, out)
     }

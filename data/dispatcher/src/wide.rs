@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+pub use countersign_transactions::Submitted;
 use countersign_types::Millis;
 use countersign_types::command::{Command, Op};
 use countersign_types::keys::group;
@@ -16,15 +17,6 @@ const LEAST_TAGS: usize = 32;
 const RUNNING_TAGS: usize = 2_000;
 /// A write that has run for this long no longer counts. It may be waiting for a range that is down.
 const COUNTED_MS: Millis = 1_000;
-
-/// A command across tags, as its caller gave it.
-pub struct Submitted {
-    pub tag: u64,
-    pub command: Command,
-    pub is_batch: bool,
-    pub since_ms: Millis,
-    pub patience_ms: Millis,
-}
 
 pub enum Turn {
     Run(Submitted),

@@ -527,3 +527,8 @@ pub const MAX_ENDED_STRETCHES: usize = 256 << 10;
 pub const FEED_STALLED_MS: Millis = 30_000;
 /// Dropping fewer records than this would cost a gap, and not help a full disk.
 pub const SPARED_FEED_BYTES: u64 = 16 << 20;
+
+/// A lock that yields queues as if it came this much later. So others pass it, but not for ever.
+pub const YIELDING_DEFERRED_MS: Millis = 50;
+/// Beyond so many such locks, a node asks for no more of them back.
+pub const MAX_YIELDING_LOCKS: usize = 1 << 16;

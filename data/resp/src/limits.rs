@@ -179,3 +179,7 @@ pub(crate) const MAX_LISTED_IDS: usize = 64;
 pub(crate) const CARD_EVERY_MS: Millis = 1_000;
 /// How often one user may have one thread go through all that.
 pub(crate) const LOOKS: Rate = Rate { per_s: 10, burst: 50 };
+
+/// A connection reads ahead by so many keys if its user is in the background, and by this part of its user's rate.
+pub(crate) const BACKGROUND_KEYS: usize = 256;
+pub(crate) const RATED_LOTS_PER_S: u32 = 16;

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 
 use countersign_kv::Change;
 use countersign_types::command::{AddOnly, Op};
+use countersign_types::rate::{Allowance, SharedBucket, Terms};
 use countersign_types::snapshot::{Manage, Owner};
 use countersign_types::{Bytes, Failure, Hash, Span, keys};
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,8 @@ pub struct User {
     /// The most keys a second that its commands may name, on each router.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rate: Option<NonZeroU32>,
+    #[serde(skip)]
+    pub spending: SharedBucket,
 }
 
 /// Why a request is beyond its user's rights.
@@ -70,6 +73,7 @@ impl User {
             delete_spans,
             background: false,
             rate: None,
+            spending: SharedBucket::default(),
         }
     }
 
@@ -86,6 +90,18 @@ impl User {
             && has_all(&other.write_once, &self.write_once)
             && (self.prefixes.is_empty()
                 || (!other.prefixes.is_empty() && has_all(&self.prefixes, &other.prefixes)))
+    }
+
+    #[inline]
+    pub fn has_terms(&self) -> bool {
+        self.background || self.rate.is_some()
+    }
+
+    /// `None` for most users.
+    #[inline]
+    pub(crate) fn terms(&self) -> Option<Terms<'_>> {
+        let allowance = self.rate.map(|per_s| Allowance { per_s, bucket: &self.spending });
+        self.has_terms().then_some(Terms { is_background: self.background, allowance })
     }
 
     /// Whether it is shown what other users do. That names their keys, so it takes the right to read every key.

@@ -202,6 +202,10 @@ impl Attempt {
         self.call.as_deref().filter(|_| is_last || !is_answer)
     }
 
+    pub fn is_locking(&self) -> bool {
+        matches!(self.stage, Stage::Locking(_))
+    }
+
     pub fn has_call(&self) -> bool {
         self.call.is_some()
     }

@@ -57,6 +57,7 @@ use echoes::Echoes;
 use gate::{Gate, Kind, Sent, Work};
 use heat::Heat;
 use jams::Jams;
+pub use limits::FORSAKEN_MS;
 use limits::*;
 use lines::Lines;
 pub use plan::is_across;
@@ -129,12 +130,24 @@ struct Finish {
     tries: u8,
 }
 
+/// A command across tags, as its caller gave it.
+pub struct Submitted {
+    pub tag: u64,
+    pub command: Command,
+    pub is_batch: bool,
+    pub since_ms: Millis,
+    pub patience_ms: Millis,
+}
+
 #[derive(Default)]
 pub struct Driver {
     /// How far its host's date is ahead of the cluster's.
     pub date_error_ms: i64,
     pub timing: Timing,
     id: u64,
+    is_background: bool,
+    /// The wide reads that need locks, which its host is to run in the background.
+    wide_reads: VecDeque<Submitted>,
     last_number: u64,
     last_since: Since,
     heat: Heat,
@@ -178,6 +191,42 @@ impl Driver {
         Self { id, ..Self::default() }
     }
 
+    /// One whose host holds its requests back. It asks for all of an attempt's locks in one round.
+    pub fn for_background(id: u64) -> Self {
+        Self { is_background: true, ..Self::new(id) }
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Whether one of its own attempts still wants its locks. `None` if nothing is left of it.
+    pub fn is_locking(&self, name: Name) -> Option<bool> {
+        self.driven.get(&name).map(|&place| self.attempts[place].is_locking())
+    }
+
+    /// A read that it has given up, and will not answer. Its locks would hold up many payments.
+    pub fn poll_wide_read(&mut self) -> Option<Submitted> {
+        self.wide_reads.pop_front()
+    }
+
+    /// Takes on such reads, as one transaction. If they are several, they must be within the limits on one together.
+    pub fn submit_with_locks(&mut self, ranges: &mut impl Ranges, now: Now, reads: Vec<Submitted>) {
+        let mut members = Vec::from_iter(reads.into_iter().map(|it| {
+            let patience_ms = (it.since_ms + it.patience_ms).saturating_sub(now.steady_ms);
+            (self.client(now, (it.tag, patience_ms), &it.command, it.is_batch), it.command)
+        }));
+        if members.len() == 1
+            && let Some((client, command)) = members.pop()
+        {
+            return self.submit_locking(ranges, now, client, command);
+        }
+        let home = countersign_types::keys::group(key_of(&members[0].1)).into();
+        let members = members.into_iter().map(|(client, command)| (client, command.ops().to_vec()));
+        self.enter(ranges, now, Work::Call(Call::of(members.collect(), &home, &self.heat)));
+        self.begin(ranges, now);
+    }
+
     /// Takes on a [`Command::One`] or a [`Command::Atomic`]. One result follows under `tag`, within about `patience_ms`.
     pub fn submit(&mut self, ranges: &mut impl Ranges, now: Now, caller: (u64, Millis), command: Command) {
         self.take_on(ranges, now, caller, command, false);
@@ -206,21 +255,7 @@ impl Driver {
         if self.driven.len() + self.waiting() + self.readings.len() >= MAX_TRANSACTIONS {
             return self.done.push_back((tag, Err(Failure::Overloaded)));
         }
-        // An age that followed the numbers, or kept a date that was once wrong, would lose every conflict.
-        let since = now.unix_ms.saturating_sub_signed(self.date_error_ms).saturating_mul(1_000);
-        let is_in_order = (since..since.saturating_add(MOST_AGES_AHEAD)).contains(&self.last_since);
-        self.last_since = if is_in_order { self.last_since + 1 } else { since };
-        let ops = if let Command::Atomic { ops, .. } = &command { Some(ops.len()) } else { None };
-        let deadline_ms = now.steady_ms.saturating_add(patience_ms);
-        let client = Client {
-            tag,
-            ops,
-            since: self.last_since,
-            deadline_ms,
-            patience_ms,
-            is_batch,
-            takes_turns: false,
-        };
+        let client = self.client(now, (tag, patience_ms), &command, is_batch);
         if command.writes() || command.ops().is_empty() {
             return self.submit_locking(ranges, now, client, command);
         }
@@ -229,6 +264,22 @@ impl Driver {
             Ok(reading) => self.enter(ranges, now, Work::Reading(reading.into())),
             Err(reason) => self.done.push_back((tag, Err(Failure::Invalid(reason)))),
         }
+    }
+
+    fn client(
+        &mut self,
+        now: Now,
+        (tag, patience_ms): (u64, Millis),
+        command: &Command,
+        is_batch: bool,
+    ) -> Client {
+        // An age that followed the numbers, or kept a date that was once wrong, would lose every conflict.
+        let since = now.unix_ms.saturating_sub_signed(self.date_error_ms).saturating_mul(1_000);
+        let is_in_order = (since..since.saturating_add(MOST_AGES_AHEAD)).contains(&self.last_since);
+        self.last_since = if is_in_order { self.last_since + 1 } else { since };
+        let ops = if let Command::Atomic { ops, .. } = command { Some(ops.len()) } else { None };
+        let deadline_ms = now.steady_ms.saturating_add(patience_ms);
+        Client { tag, ops, since: self.last_since, deadline_ms, patience_ms, is_batch, takes_turns: false }
     }
 
     /// Takes the result of one of its requests.
@@ -376,6 +427,7 @@ impl Driver {
             && self.paused.is_empty()
             && self.vacated.is_empty()
             && self.finished.0.is_empty()
+            && self.wide_reads.is_empty()
             && self.done.is_empty()
     }
 
@@ -504,8 +556,19 @@ impl Driver {
                 {
                     reading.begin()
                 } else if ranges.may_lock() {
-                    let Reading { client, command, .. } = self.readings.remove(place);
+                    let Reading { client, command, is_wide, .. } = self.readings.remove(place);
                     self.counters.locked_reads += 1;
+                    if is_wide && !self.is_background {
+                        let Client { tag, is_batch, patience_ms, .. } = client;
+                        let since_ms = client.submitted_ms();
+                        return self.wide_reads.push_back(Submitted {
+                            tag,
+                            command,
+                            is_batch,
+                            since_ms,
+                            patience_ms,
+                        });
+                    }
                     return self.submit_locking(ranges, now, client, command);
                 } else {
                     return self.resting.push(place);
@@ -559,7 +622,11 @@ impl Driver {
     /// Begins the attempts that are due. One that ends at once may make others due.
     fn begin(&mut self, ranges: &mut impl Ranges, now: Now) {
         while let Some((mut call, line)) = self.due.pop_front() {
-            self.timing.enter(&call.clients, Phase::Retries, now.steady_ms);
+            let phase = if self.is_background { Phase::Queue } else { Phase::Retries };
+            self.timing.enter(&call.clients, phase, now.steady_ms);
+            if self.is_background {
+                call.plan.join_rounds();
+            }
             call.plan.omits_other_ids = !ranges.has(Feature::IdsInAllTags);
             let least = self.last_number.saturating_add(1).max(now.unix_ms.saturating_mul(1_000));
             self.last_number = turns::number(least, call.plan.takes_turns);

@@ -200,6 +200,15 @@ impl Plan {
         may
     }
 
+    /// Has it ask for all its locks at once, and for no turn.
+    pub fn join_rounds(&mut self) {
+        let mut all = Vec::from_iter(self.rounds.iter_mut().flat_map(std::mem::take));
+        all.sort_by(|one, other| one.0.cmp(&other.0));
+        let is_only_one = all.len() == 1;
+        all.iter_mut().for_each(|(_, lock)| lock.is_only_one = is_only_one);
+        (self.rounds[0], self.takes_turns) = (all, false);
+    }
+
     /// The home, and all that it locks.
     pub fn tags(&self) -> impl Iterator<Item = &Bytes> {
         [&self.home].into_iter().chain(self.rounds.iter().flatten().map(|(tag, _)| tag))

@@ -20,7 +20,7 @@ use countersign_types::{Failure, Millis, RangeId, keys};
 use smallvec::SmallVec;
 
 use crate::call::{Client, send_apart};
-use crate::limits::{READ_TWICE_BYTES, REFUSED_LOOKS};
+use crate::limits::{READ_TRIES, READ_TWICE_BYTES, REFUSED_LOOKS, WIDE_READ_TAGS};
 use crate::parts::{Division, Values, reads_too_much, refusal};
 use crate::points::Points;
 
@@ -85,6 +85,7 @@ pub struct Reading {
     pub client: Client,
     pub command: Command,
     pub misses: u32,
+    pub is_wide: bool,
     division: Division,
     parts: Vec<Part>,
     /// The part that gets an ordinary read, which waits its turn for a key that is nearly always locked.
@@ -110,11 +111,13 @@ impl Reading {
             kv::check_tag_count(BTreeSet::from_iter(tags).len())?;
         }
         let (division, parts) = Division::new(&command, range_of);
+        let is_wide = kv::command_keys(&command) >= WIDE_READ_TAGS && has_tags(&command, WIDE_READ_TAGS);
         Ok(Self {
             parts: parts.map(|(range, ops)| Part::new(ops, point_of(range))).collect(),
             client,
             command,
             misses: 0,
+            is_wide,
             division,
             queuing: None,
             round: Round::Points,
@@ -199,7 +202,10 @@ impl Reading {
             match reply.decode() {
                 Some(Reply::Mark(point)) if self.round == Round::Points => part.point = Some(point),
                 Some(Reply::Aborted) => {
-                    (part.point, part.values, part.refusals) = (None, None, part.refusals + 1)
+                    // Among many keys some are always locked, and a look at each tag would multiply its requests.
+                    let is_excused = self.is_wide && part.refusals > 0 && self.misses < READ_TRIES;
+                    (part.point, part.values, part.refusals) =
+                        (None, None, part.refusals + u32::from(!is_excused))
                 }
                 _ => return Some(self.answer(Err(Failure::Unavailable))),
             }
@@ -256,4 +262,15 @@ impl Reading {
         (self.division, self.queuing) = (division, None);
         self.parts = parts.map(|(_, ops)| Part::new(ops, None)).collect();
     }
+}
+
+fn has_tags(command: &Command, least: usize) -> bool {
+    let mut tags = BTreeSet::new();
+    command
+        .ops()
+        .iter()
+        .flat_map(Op::keys)
+        .filter(|key| tags.insert(keys::group(key)))
+        .nth(least - 1)
+        .is_some()
 }

@@ -24,6 +24,14 @@ impl Timing {
         self.watches.remove(&tag).map(|watch| watch.read(now_ms))
     }
 
+    /// For a command that goes on in another driver, after a wait.
+    pub fn hand_over(&mut self, tag: u64, other: &mut Self, now_ms: Millis) {
+        if let Some(mut watch) = self.watches.remove(&tag) {
+            watch.enter(Phase::Queue, now_ms);
+            other.watches.insert(tag, watch);
+        }
+    }
+
     pub(crate) fn enter(&mut self, clients: &[Client], phase: Phase, now_ms: Millis) {
         for client in clients {
             self.watches.get_mut(&client.tag).into_iter().for_each(|watch| watch.enter(phase, now_ms));

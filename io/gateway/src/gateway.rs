@@ -41,6 +41,7 @@ pub struct Gateway {
     max_clients: usize,
     reload_failures: Vec<String>,
     users_digest: Hash,
+    has_terms: bool,
     records: Records,
     /// Only for what all its clones share.
     service: Service,
@@ -73,7 +74,7 @@ impl Gateway {
             .map_err(|error| GatewayError::Listen(listen, error))?;
         let seed = u64::from_le_bytes(random());
         let (spread, threads, (departures, moving)) = (Spread::new(threads), threads.most, mpsc::channel());
-        let users_digest = users::digest(&users);
+        let (users_digest, has_terms) = (users::digest(&users), users.iter().any(User::has_terms));
         let records = Records::open(&mut router, users::accounts(&users), countersign_net::now());
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
         gauges.threads_in_use.store(spread.in_use(), Ordering::Relaxed);
@@ -105,6 +106,7 @@ impl Gateway {
             max_clients: max_clients(&router, threads),
             reload_failures: Vec::new(),
             users_digest,
+            has_terms,
             records,
             network,
             router,
@@ -139,7 +141,7 @@ impl Gateway {
 
     /// Connections of a user who was removed or changed lose their login.
     pub fn set_users(&mut self, users: Vec<User>) {
-        self.users_digest = users::digest(&users);
+        (self.users_digest, self.has_terms) = (users::digest(&users), users.iter().any(User::has_terms));
         self.records.set_users(users::accounts(&users));
         self.tell_all(|| Input::Users(users.clone()));
     }
@@ -238,8 +240,17 @@ impl Gateway {
                 self.threads[shard].send(Input::KeepAtMost(share));
             }
         }
+        // UNTIL-SIGNED: the cluster may yet go back to a release that refuses such a file.
+        let is_early = self.has_terms && !self.router.log().charter().has(Feature::YieldingLocks);
+        let early = "the users file has a background user or a rate, so the release before cannot read it; \
+                     sign `draft upgrade`, or take those out";
         let serving = Serving {
-            reload_failures: self.reload_failures.clone(),
+            reload_failures: self
+                .reload_failures
+                .iter()
+                .cloned()
+                .chain(is_early.then(|| early.into()))
+                .collect(),
             users_digest: self.users_digest,
             log_failure: self.service.access.failure(),
             certificate_expires_unix_ms: self.tls.as_ref().map(|tls| tls.expires_unix_ms),

@@ -42,6 +42,7 @@ pub struct Routing {
     pub counters: Counters,
     pub transactions: TransactionCounters,
     pub transactions_waiting: usize,
+    pub background: (TransactionCounters, usize, u64),
     pub unsettled: usize,
     pub nodes_down: Vec<ProcessId>,
 }
@@ -83,11 +84,13 @@ impl Gauges {
     pub fn post_routing(&self, shard: usize, dispatcher: &Dispatcher, recent: &mut Latencies) {
         let (router, transactions) = (&dispatcher.router, dispatcher.transactions().counters().clone());
         let (counters, unsettled) = (router.counters().clone(), router.unsettled());
+        let (background, waiting, yielded) = dispatcher.background();
         let (routing, latencies) = &mut *lock(&self.routing);
         routing[shard] = Routing {
             counters,
             transactions,
             transactions_waiting: dispatcher.transactions().waiting(),
+            background: (background.clone(), waiting, yielded),
             unsettled,
             nodes_down: router.nodes_down().collect(),
         };

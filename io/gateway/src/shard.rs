@@ -15,6 +15,7 @@ use countersign_net::{FOREIGN_TOKENS, Stream};
 use countersign_resp::{Admission, Info, Outcome, SMALL_RESULT_BYTES, Service, Session, Ticket, User};
 use countersign_types::encoded::EncodedCommand;
 use countersign_types::feed::Stamp;
+use countersign_types::rate::Terms;
 use countersign_types::{Failure, Millis};
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -32,6 +33,11 @@ use crate::limits::{
 use crate::slots::{Slot, Slots};
 use crate::spread::Effort;
 use crate::stats::Latencies;
+
+/// Takes a command with its tag and its user's terms.
+pub trait Submit: FnMut(u64, EncodedCommand, Option<Terms>) -> bool {}
+
+impl<F: FnMut(u64, EncodedCommand, Option<Terms>) -> bool> Submit for F {}
 
 /// What the gateway tells a shard.
 pub enum Input {
@@ -322,12 +328,7 @@ impl Shard {
 
     /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same tag. `submit` says
     /// whether it has [pressed](crate::bystanders) on a busy node.
-    pub fn take_input(
-        &mut self,
-        now_ms: Millis,
-        is_saturated: bool,
-        submit: &mut impl FnMut(u64, EncodedCommand) -> bool,
-    ) {
+    pub fn take_input(&mut self, now_ms: Millis, is_saturated: bool, submit: &mut impl Submit) {
         self.unblocked.clear();
         self.hurry(now_ms);
         self.log_more();
@@ -352,7 +353,7 @@ impl Shard {
     }
 
     /// The same for the commands that were only waiting for the results that have come since.
-    pub fn take_unblocked(&mut self, submit: &mut impl FnMut(u64, EncodedCommand) -> bool) {
+    pub fn take_unblocked(&mut self, submit: &mut impl Submit) {
         while let Some(index) = self.unblocked.pop() {
             if self.slots.all.contains(index) {
                 self.gather(index, submit);
@@ -441,7 +442,7 @@ impl Shard {
         index: usize,
         until: Option<Instant>,
         now_ms: Millis,
-        submit: &mut impl FnMut(u64, EncodedCommand) -> bool,
+        submit: &mut impl Submit,
     ) {
         // No request can have come from a client that hangs up before its handshake.
         let has_given_up = |c: &Connection| c.stream.owes_hello() && c.stream.has_hung_up();
@@ -500,11 +501,7 @@ impl Shard {
     }
 
     /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
-    fn read_anonymous(
-        &mut self,
-        next: impl Fn(&mut Self) -> Option<usize>,
-        submit: &mut impl FnMut(u64, EncodedCommand) -> bool,
-    ) {
+    fn read_anonymous(&mut self, next: impl Fn(&mut Self) -> Option<usize>, submit: &mut impl Submit) {
         let mut began = None;
         while let Some(index) = next(self) {
             let began = *began.get_or_insert_with(Instant::now);
@@ -574,7 +571,7 @@ impl Shard {
         bytes
     }
 
-    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(u64, EncodedCommand) -> bool) {
+    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl Submit) {
         let (mut bytes, mut until) = (0, None);
         for _ in 0..VISITS_PER_TURN {
             if bytes >= ADMITTED_BYTES_PER_TURN || self.admission.is_empty() || self.is_over(&mut until) {
@@ -630,13 +627,17 @@ impl Shard {
         self.service.set_buffered_bytes(self.gauges.buffered_bytes.load(Relaxed));
     }
 
-    fn gather(&mut self, index: usize, submit: &mut impl FnMut(u64, EncodedCommand) -> bool) {
+    fn gather(&mut self, index: usize, submit: &mut impl Submit) {
         let slot = &mut self.slots.all[index];
         while let Some((ticket, command)) =
             slot.connection.as_mut().and_then(|c| c.session.poll_command(self.now_us))
         {
             slot.in_flight += 1;
-            if submit(tag_of(index, ticket), command) {
+            if submit(
+                tag_of(index, ticket),
+                command,
+                slot.connection.as_ref().and_then(|c| c.session.terms()),
+            ) {
                 slot.pressing.note(self.service.now_ms);
             }
         }
@@ -785,7 +786,7 @@ mod tests {
                 while stream.arrived_bytes().unwrap() == before {}
                 shard.slots.wake(index);
             }
-            shard.take_input(0, round > 0, &mut |tag, _| {
+            shard.take_input(0, round > 0, &mut |tag, _, _: Option<Terms>| {
                 taken[(tag >> u32::BITS) as usize] += 1;
                 tag >> u32::BITS == 0
             });
@@ -806,7 +807,7 @@ mod tests {
             [(); 2].map(|()| connect(&mut shard, &listener, poll.registry(), b"AUTH sesame\r\nSET a 1\r\n"));
         let turn = |shard: &mut Shard| {
             let mut tags = Vec::new();
-            shard.take_input(0, false, &mut |tag, _| {
+            shard.take_input(0, false, &mut |tag, _, _: Option<Terms>| {
                 tags.push(tag);
                 false
             });
@@ -851,7 +852,7 @@ mod tests {
         let (mut reads, mut writes) = (Vec::new(), 0);
         while reads.len() < 2 {
             assert!(shard.has_work(false));
-            shard.take_input(0, false, &mut |tag, _| {
+            shard.take_input(0, false, &mut |tag, _, _: Option<Terms>| {
                 reads.push(tag);
                 false
             });
@@ -859,10 +860,12 @@ mod tests {
         }
 
         (0..2).for_each(|index| _ = shard.slots.wake(index));
-        shard.take_input(0, false, &mut |_, _| panic!("a write has passed a read of its key"));
+        shard.take_input(0, false, &mut |_, _, _: Option<Terms>| {
+            panic!("a write has passed a read of its key")
+        });
         shard.give_output(0, 1);
         reads.into_iter().for_each(|tag| shard.handle_result(tag, Ok(Reply::One(Value::Ok).into())));
-        shard.take_unblocked(&mut |_, _| {
+        shard.take_unblocked(&mut |_, _, _: Option<Terms>| {
             writes += 1;
             false
         });
@@ -872,7 +875,7 @@ mod tests {
         let before = shard.counts.socket_writes;
         shard.give_output(0, usize::MAX);
         assert_eq!((shard.counts.socket_writes - before, shard.has_work(false)), (1, true));
-        shard.take_input(0, false, &mut |_, _| panic!("a command has left twice"));
+        shard.take_input(0, false, &mut |_, _, _: Option<Terms>| panic!("a command has left twice"));
         shard.give_output(0, usize::MAX);
         assert_eq!((shard.counts.socket_writes - before, shard.has_work(false)), (2, false));
     }

@@ -14,13 +14,13 @@ use countersign_net::{Network, thread_time};
 use countersign_resp::Service;
 use countersign_router::Router;
 use countersign_types::disk::DiskError;
-use countersign_types::encoded::EncodedCommand;
+use countersign_types::rate::Terms;
 use countersign_types::{Millis, Now};
 use mio::Waker;
 
 use crate::gauges::Gauges;
 use crate::limits::{DIVIDED_TURN_MS, MAX_CONNECTIONS, SWEEP_EVERY_MS, WRITES_IN_A_ROW};
-use crate::shard::{Input, Moving, Shard};
+use crate::shard::{Input, Moving, Shard, Submit};
 use crate::spread::Effort;
 
 /// While writes wait for the access log. That is about as long as a sync takes.
@@ -146,7 +146,7 @@ impl Thread {
             self.shard.give_output(now.steady_ms, if is_divided { WRITES_IN_A_ROW } else { usize::MAX });
             if self.shard.unwritten() == 0 {
                 self.see_off();
-                self.shard.end_turn(now.steady_ms, !self.dispatcher.transactions().is_idle());
+                self.shard.end_turn(now.steady_ms, self.dispatcher.has_transactions());
                 return Ok(());
             }
         }
@@ -199,10 +199,13 @@ impl Thread {
 
 /// What a shard gives its commands to. It says whether each has pressed on a busy node.
 #[inline]
-fn submitter(dispatcher: &mut Dispatcher, now: Now) -> impl FnMut(u64, EncodedCommand) -> bool {
-    move |tag, command| {
+fn submitter(dispatcher: &mut Dispatcher, now: Now) -> impl Submit {
+    move |tag, command, terms: Option<Terms>| {
         let before = dispatcher.router.counters().pressing;
-        dispatcher.submit(now, tag, command);
+        match terms {
+            None => dispatcher.submit(now, tag, command),
+            Some(terms) => dispatcher.submit_on(terms, now, tag, command),
+        }
         dispatcher.router.counters().pressing != before
     }
 }

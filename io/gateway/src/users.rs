@@ -112,6 +112,7 @@ pub fn accounts(users: &[User]) -> Accounts {
             delete_spans,
             background,
             rate,
+            spending: _,
         } = user;
         let verbs = match (read_only, add_only) {
             (true, _) => "read",

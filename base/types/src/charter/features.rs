@@ -61,6 +61,9 @@ pub enum Feature {
     /// A backup's parts are compressed.
     CompressedBackups,
 
+    /// A background transaction's locks have a [manner](crate::transaction::Manner), and nodes say when one is wanted.
+    YieldingLocks,
+
     /// Data folders are marked with this release's format, so that the one before refuses them.
     NewestFormat,
 

@@ -201,6 +201,7 @@ kinds! {
     Client::AttemptToNode: CLIENTS    => NODE,        MEDIUM;
     Client::AttemptToDriver: NODE     => CLIENTS,     LONG;
     Client::AttemptToSession: NODE    => CLIENTS,     SMALL;
+    Transaction::Wanted:  NODE        => &[Router],   SMALL;
 }
 
 impl MessageKind {

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::transaction::Name;
+use crate::transaction::{Name, Since};
 use crate::{Bytes, Millis};
 
 /// The most hints in one message. With the longest keys they take 2 MiB.
@@ -24,6 +24,13 @@ pub enum TransactionMessage {
     Date {
         asked_ms: Millis,
         unix_ms: Millis,
+    },
+    /// To the router of a background transaction: a command waits for its lock. A false one costs that a few steps.
+    Wanted {
+        name: Name,
+        tag: Bytes,
+        /// The waiter's, with its [manner](crate::transaction::Manner). A command of one tag has none.
+        since: Option<Since>,
     },
 }
 

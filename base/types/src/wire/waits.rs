@@ -16,7 +16,7 @@ pub fn bucket_of(wait_ms: u16) -> usize {
     BOUNDS_MS.iter().position(|&bound| wait_ms <= bound).unwrap_or(BOUNDS_MS.len())
 }
 
-/// A background user's requests are made to wait, so they are counted apart.
+/// The requests of a user who is in the background or has a rate are made to wait, so they are counted apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Read,

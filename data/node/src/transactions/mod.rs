@@ -9,3 +9,4 @@ pub mod reads;
 pub mod reminders;
 pub mod room;
 pub mod waiting;
+pub mod yielding;

@@ -5,6 +5,8 @@
 //! - No new lock passes an older command that waits for the same row.
 //! - A transaction that is [`PATIENCE_FOR_YOUNGER_MS`] old has its router resolve the younger ones in its way.
 //!
+//! A lock that [yields](super::yielding) queues behind others, and has none resolved.
+//!
 //! A command of one tag holds no locks, so it goes before all transactions, and has none resolved. If it is sent back to its
 //! router, its rows stay reserved until it comes again.
 
@@ -15,7 +17,7 @@ use countersign_kv::locks::rows::{self, Holder, lock_key};
 use countersign_kv::locks::{awaited_span, holds_any, tag_of, wanted_by};
 use countersign_types::command::Command;
 use countersign_types::disk::{DiskError, Rows, Space};
-use countersign_types::transaction::{Ask, Lock, Mode, Since};
+use countersign_types::transaction::{Ask, Lock, Manner, Mode, Since, age};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
 use countersign_types::{Bytes, Millis, RangeId, Span, keys};
 
@@ -102,9 +104,11 @@ impl Waiting {
     fn is_behind_older(&self, call: &Call) -> bool {
         let Command::Across(step) = &call.command else { return false };
         let Ask::Lock(Lock { since, name, wants, .. }) = &step.ask else { return false };
-        let place = call.place.as_deref().copied();
-        let place =
-            place.unwrap_or(Place { since: *since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
+        let (place, since) = (
+            call.place.as_deref().copied(),
+            if call.command.manner() == Manner::Yielding { Since::MAX } else { *since },
+        );
+        let place = place.unwrap_or(Place { since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
         let is_awaited = |lock: &[u8]| {
             self.reserved.contains_key(lock)
                 || self.by_lock.get(lock).is_some_and(|places| places.first() < Some(&place))
@@ -132,6 +136,11 @@ impl Waiting {
         // Transactions that are under way may need more locks in the span before they can free it.
         let plain_since = if span.is_some() { self.youngest.0.saturating_add(1) } else { 0 };
         let (since, driver) = command.seniority().unwrap_or((plain_since, 0));
+        let since = if command.manner() == Manner::Yielding {
+            (now.unix_ms + YIELDING_DEFERRED_MS) * 1_000
+        } else {
+            since
+        };
         let mut locks = if span.is_some() { Vec::new() } else { locks_of(command) };
         locks.extend(stopped_by.clone().filter(|lock| !locks.contains(lock)));
         self.arrivals += 1;
@@ -140,12 +149,13 @@ impl Waiting {
         let place = **call.place.get_or_insert_with(|| new.into());
         locks.iter().for_each(|lock| _ = self.by_lock.entry(lock.clone()).or_default().insert(place));
         self.spans.extend(span.map(|span| (place, span)));
+        let is_plain = command.manner() == Manner::Plain;
         // Its rows may have left the caches by the time that it runs.
         call.is_fetched = false;
         self.bytes += call.weight();
         self.waiters.insert(place, Waiter { range, call: call.kept(), locks, stopped_by });
-        // In a crowd, a wait at each step would add up.
-        let has_waited = since / 1_000 + PATIENCE_FOR_YOUNGER_MS <= now.unix_ms;
+        // In a crowd, a wait at each step would add up. A background transaction is old by its own choice.
+        let has_waited = is_plain && since / 1_000 + PATIENCE_FOR_YOUNGER_MS <= now.unix_ms;
         if has_waited { self.clear_way(place, executor) } else { Ok(()) }
     }
 
@@ -281,7 +291,8 @@ fn is_granted(command: &Command, store: &mut dyn Rows) -> Result<bool, DiskError
 
 fn may_hold_locks(command: &Command) -> bool {
     let is_first = matches!(command, Command::Across(step) if matches!(step.ask, Ask::Lock(Lock { is_only_one: true, .. })));
-    command.seniority().is_some() && !is_first
+    // One that yields keeps no one waiting, so it is in no deadlock.
+    command.seniority().is_some() && !is_first && command.manner() != Manner::Yielding
 }
 
 /// The younger transactions that hold one of these locks. One that could share the row counts too, since it
@@ -296,7 +307,7 @@ fn in_the_way(
     let mut note = |key: &[u8], value: Option<&[u8]>| {
         if let Some((tag, name, Holder { since, home, locks, .. })) =
             value.and_then(|it| rows::holder_in(key, it))
-            && (since, name.driver) > own
+            && (age(since), name.driver) > own
             && locks.iter().any(|(space, key, _)| awaited.contains(&lock_key(*space, key)[..]))
         {
             hints.push(Hint { name, home, tag: Some(tag) });

@@ -334,8 +334,19 @@ impl Cluster {
         }
     }
 
+    pub fn pass_millisecond(&mut self) {
+        self.now = Now { steady_ms: self.now.steady_ms + 1, unix_ms: self.now.unix_ms + 1 };
+        if self.now.steady_ms.is_multiple_of(TICK_MS) {
+            self.tick_all();
+        }
+    }
+
     fn advance(&mut self) {
         self.now = Now { steady_ms: self.now.steady_ms + TICK_MS, unix_ms: self.now.unix_ms + TICK_MS };
+        self.tick_all();
+    }
+
+    fn tick_all(&mut self) {
         for id in self.running.keys().copied().collect::<Vec<_>>() {
             self.turn(id, |machine, now, out| machine.handle_tick(now, out));
         }
@@ -558,7 +569,15 @@ impl Cluster {
     pub fn submit_tagged(&mut self, router: usize, tag: u64, command: Command) {
         let now = self.now;
         self.dispatcher(router).submit_across(now, tag, command);
+        self.flush_router(router);
+    }
+
+    pub fn flush_router(&mut self, router: usize) {
         self.turn(self.client_id(router), |_, _, _| {});
+    }
+
+    pub fn is_in_flight(&self, is_such: impl Fn(&Sent) -> bool) -> bool {
+        self.in_flight.iter().any(is_such)
     }
 
     pub fn poll_result(&mut self, router: usize) -> Option<Result<Reply, Failure>> {

@@ -86,7 +86,7 @@ impl Insight {
 
 #[inline]
 pub(crate) fn kind_of(user: &User, entry: &Entry) -> Kind {
-    match (user.background, entry.writes()) {
+    match (user.has_terms(), entry.writes()) {
         (true, _) => Kind::Background,
         (false, true) => Kind::Write,
         (false, false) => Kind::Read,

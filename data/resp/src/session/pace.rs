@@ -8,6 +8,7 @@
 use std::hash::BuildHasher;
 
 use countersign_types::Millis;
+use countersign_types::rate::Terms;
 
 use super::room::Room;
 use super::{Admission, ENTRY_BYTES, Session};
@@ -15,10 +16,10 @@ use crate::frame::{BRIEF, OVERLOADED};
 use crate::job::Task;
 use crate::lanes::{Entry, Outcome, State, Ticket};
 use crate::limits::{
-    ANSWER_WITHIN_MS, CLIENT_TIMEOUT_MS, EXPLAINED_BYTES, HELD_BACK_MS, HUNG_CLIENT_MS, LATE_TRANSFER_MS,
-    LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES,
-    MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, SHARE_REQUESTS, SHORT_PIPELINE_BYTES,
-    SLOW_LINK_BYTES_PER_MS, SMALL_RESULT_BYTES, STALLED_MS,
+    ANSWER_WITHIN_MS, BACKGROUND_KEYS, CLIENT_TIMEOUT_MS, EXPLAINED_BYTES, HELD_BACK_MS, HUNG_CLIENT_MS,
+    LATE_TRANSFER_MS, LEAST_REQUEST_BYTES, MAX_KEPT_REQUESTS, MAX_QUEUED_TRIPS, MAX_REQUESTS,
+    MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES, ONE_PIECE_BYTES, OVERDUE_MS, PAUSE_MS, RATED_LOTS_PER_S,
+    SHARE_REQUESTS, SHORT_PIPELINE_BYTES, SLOW_LINK_BYTES_PER_MS, SMALL_RESULT_BYTES, STALLED_MS,
 };
 use crate::login::Lapse;
 use crate::request::CommandId;
@@ -538,7 +539,24 @@ impl Session {
 
     #[inline]
     pub(super) fn is_deep(&self) -> bool {
-        self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS
+        self.lanes.is_deep() || self.waiting.len() >= 2 * MAX_QUEUED_TRIPS || self.is_ahead_of_terms()
+    }
+
+    /// What a router holds back for its user's terms would use up its time there, so most of a pipeline stays unread.
+    #[inline]
+    fn is_ahead_of_terms(&self) -> bool {
+        self.terms().is_some_and(|terms| {
+            let by_rate =
+                terms.allowance.map_or(usize::MAX, |it| it.per_s.get().div_ceil(RATED_LOTS_PER_S) as usize);
+            self.lanes.unanswered().len()
+                >= by_rate.min(if terms.is_background { BACKGROUND_KEYS } else { usize::MAX })
+        })
+    }
+
+    /// Those on which its commands must be submitted, if its user has any.
+    #[inline]
+    pub fn terms(&self) -> Option<Terms<'_>> {
+        self.login.user.as_ref()?.terms()
     }
 
     #[inline]

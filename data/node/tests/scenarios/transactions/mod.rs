@@ -1,6 +1,7 @@
 //! Payments between two ranges. The customer's tag is locked, and the bank's, which sorts last, is the home.
 
 mod altered_outcomes;
+mod background;
 mod contention;
 mod down_ranges;
 mod known_issues;

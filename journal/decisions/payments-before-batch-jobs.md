@@ -1,0 +1,65 @@
+# Payments before batch jobs
+
+> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. It holds at 300 payments a second. **A job on every account of a busy bank still hurts.**
+
+## The problem
+
+Four connections with transactions of 500 accounts raised payments' p99 from 10 to 15 ms to between 239 and 421. There are three causes. The job's thousand steps queue ahead of payments at the nodes. Its locks are held for all that time. And on its own router, payments join its line.
+
+**The limit.** A transaction must have all its keys at one moment, so some payment may wait for one commit. Everything else can be avoided.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Only a rate, or a small share of the time | Locks held for 30 ms must be taken less than once in 3 s to stay out of p99 |
+| A payment has the job resolved, as an older transaction would | With 500 accounts it never commits |
+| Read wide `MGET`s from a snapshot | Each would pause every router's writes |
+| Read old versions, with no lock | Nothing orders two writes in different ranges, so a cut could show the later without the earlier |
+| A class for background requests at nodes | Their queue is mostly in the socket, before any class is known. So routers keep it short, by the nodes' own accounts of their time |
+| **Give back only the lock that is wanted, and ask for it again** | Chosen. A waiter runs when the `Finish` is logged, so it pays a round trip and no sync |
+
+The background has a driver of its own, behind an adapter that holds its results back until all locks are held at once. So the protocol, and the driver's rules for it, are unchanged.
+
+## What each part gains
+
+The scenarios in `transactions/background.rs` have real nodes that take eight writes a millisecond. Cells give payments' p99 in ms, which is 6 alone, with the job on their router. The rest for each waiter was 4 ms unless stated.
+
+| | 100 of 400 accounts | Two accounts | A bulk load | `MGET` of all 400 |
+|---|---|---|---|---|
+| **All, with a rest of 12 ms** | 9 | 10 | 7 | 10 |
+| 4 ms | 9 | 10 | 7 | 12 |
+| No such rest | 9 | 11 | 7 | 13 |
+| Firm after one pass | 9 | 11 | 7 | 16 |
+| No window | 22 | 12 | 65 | 52 |
+| Windows of 4 to 32, and no such rest | 13 | 12 | 11 | 18 |
+| That, with no lock given back | 66 | 13 | 11 | |
+
+## On real processes
+
+`scripts/batch-jobs --seconds 4`, with six nodes and two routers on twelve cores, 300 payments a second and 2,000 accounts. The builds ran in turns. **The host was crowded,** and its cores waited for up to twice as long in the new build's runs, so each column is a run.
+
+| Payments' p99, in ms | Before | After | The job's commands a second |
+|---|---|---|---|
+| Alone | 15; 10; 10 | 29; 12; 21 | |
+| Transactions of 500, same router | 291; 421; 239 | 57; **80**; 24 | 18 to 23, and now 3 to 8 |
+| Another router | 144; 146; 161 | 20; **284**; 24 | 23 to 27, and now 2 to 10 |
+| An ordinary reader's `MGET`s of 500 | 18; 58; 42 | 40; **31**; 30 | 130 to 457, and now 22 to 91 |
+| A bulk load | | 24; 20; 28 | 6,800 to 16,800 |
+| Pipelined payments | | 18; **47**; **48** | 1,800 to 5,200 |
+
+So two runs of three met the target for the first three jobs, and one missed it. That build still had the second and third faults below.
+
+## Wrong guesses
+
+- **That the last pass should give nothing back.** The payment that has just been given one account usually wants a second, so the two were in deadlock nearly every time. That cost 28 times the usual p99 in a first model. Now it yields for up to 16 passes.
+- **That a firm transaction could go on yielding to those that were under way.** It also has them resolved after 10 ms, and they come again with their old ages. It now yields to them for 10 ms only.
+- **That it could turn firm in the middle of a pass, when its time ran short.** At 2,000 payments a second beside a job on all 1,000 accounts, a seventh to a third of payments failed. `SLOWLOG` showed waits of over a second for locks. A yielding lock that still queues has no one resolved, so it was likely in deadlock.
+- **That wide reads hurt only by their locks.** Four readers also took a router's whole thread, and tripled the median. They now share 50,000 keys a second while it serves payments.
+
+## What stands in the way
+
+- At 2,000 payments a second through one bank, beside a job on 500 of 600 accounts, p99 went from 5.6 to 14.8 ms. Beside `MGET`s of all 1,000 accounts it went from 13 to 27, where it was 204. Those are single runs.
+- Threads and routers rest apart, so a job that is spread over many does that much more harm.
+- A firm transaction holds payments up for as long as its missing locks take, and then rests for 350 ms at most.
+- A job does not know which account is the payments' bank, so it locks that too.
