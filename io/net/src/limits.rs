@@ -45,6 +45,10 @@ pub const FULL_ROUND: RangeInclusive<Duration> = Duration::from_micros(300)..=Du
 pub const PROBE_STEP: f32 = 0.08;
 /// A loop that waits for a core for more of its time loses more by that than it would by a longer round.
 pub const CROWDED_SHARE: f32 = 0.25;
+/// One that waits this much even in full rounds is on a machine with no time left, where a queue would cost far more than
+/// a round of up to this length.
+pub const SATURATED_SHARE: f32 = 0.4;
+pub const LONGEST_ROUND: Duration = Duration::from_millis(16);
 /// The most by which one tick's wait changes the length, as a part of it.
 pub const CROWDING_STEP: f32 = 0.125;
 /// A shorter one would save less than its sleep costs.

@@ -47,7 +47,7 @@ impl Rounds {
     pub fn note_round(&mut self, heard_links: u32, idle: Duration) {
         let full = self.round_trip.max(self.relief);
         let wanted = full * heard_links.saturating_sub(FREE_LINKS).min(FULL_LINKS) / FULL_LINKS;
-        let last = if idle < *FULL_ROUND.end() { self.length } else { Duration::ZERO };
+        let last = if idle < self.relief.max(*FULL_ROUND.end()) { self.length } else { Duration::ZERO };
         self.length = (7 * last + wanted) / 8;
     }
 
@@ -56,17 +56,19 @@ impl Rounds {
     /// A probe also waits for its peer's round. But a quarter of them wait for under a quarter of it, so rounds that follow
     /// those settle at four thirds of the rest of the trip, and do not lengthen each other without end.
     pub fn note_probe(&mut self, was_timely: bool) {
-        self.round_trip = bounded(self.round_trip, if was_timely { -3.0 * PROBE_STEP } else { PROBE_STEP });
+        let step = if was_timely { -3.0 * PROBE_STEP } else { PROBE_STEP };
+        self.round_trip = bounded(self.round_trip, step, *FULL_ROUND.end());
     }
 
     /// The loop has waited for a core for this share of the time since the last call.
     pub fn note_crowding(&mut self, share: f32) {
-        self.relief = bounded(self.relief, CROWDING_STEP * (share / CROWDED_SHARE - 1.0).min(1.0));
+        let bearable = if self.relief < *FULL_ROUND.end() { CROWDED_SHARE } else { SATURATED_SHARE };
+        self.relief = bounded(self.relief, CROWDING_STEP * (share / bearable - 1.0).min(1.0), LONGEST_ROUND);
     }
 }
 
-fn bounded(length: Duration, step: f32) -> Duration {
-    length.mul_f32(step.exp()).clamp(*FULL_ROUND.start(), *FULL_ROUND.end())
+fn bounded(length: Duration, step: f32, most: Duration) -> Duration {
+    length.mul_f32(step.exp()).clamp(*FULL_ROUND.start(), most)
 }
 
 #[cfg(test)]
@@ -134,13 +136,13 @@ mod tests {
     fn rounds_lengthen_until_the_cores_are_not_crowded_and_shorten_with_the_load() {
         let mut rounds = Rounds::default();
         // On a machine where the wait falls as rounds lengthen, and is just bearable at this length.
-        let settled = [1_500., 600., 10., 1e6].map(|bearable_us: f32| {
+        let settled = [1_500., 600., 10., 6_000., 12_800., 1e6].map(|bearable_us: f32| {
             for _ in 0..200 {
                 rounds.note_round(20, Duration::ZERO);
                 rounds.note_crowding(CROWDED_SHARE * bearable_us / length_us(&rounds).max(1) as f32);
             }
             (length_us(&rounds) + 50) / 100
         });
-        assert_eq!(settled, [15, 6, 3, 40]);
+        assert_eq!(settled, [15, 6, 3, 41, 80, 160]);
     }
 }
