@@ -14,6 +14,7 @@ import re
 import resource
 import shutil
 import signal
+import socket
 import sys
 import tarfile
 import time
@@ -79,6 +80,30 @@ class Steps(Machine):
                 counts.update(served=result["served"], errors=result["lost"])
             self.report(name, length, counts)
         return self.end("skeleton")
+
+    def streams(self, seconds: str) -> None:
+        """SECONDS. The limit for repair: each of the nodes' machines sends to the next four."""
+        machines, taken = self.it.node_machines, list[int]()
+
+        def take(link: socket.socket) -> None:
+            room = bytearray(1 << 20)
+            with link:
+                taken.append(sum(iter(lambda: link.recv_into(room), 0)))
+
+        def send(to: int, until: float) -> None:
+            with socket.create_connection((self.it.name(to % len(machines)), SKELETON_PORT)) as link:
+                while time.time() < until:
+                    link.sendall(bytes(1 << 18))
+
+        with socket.create_server((self.local if self.it.is_rehearsal else "", SKELETON_PORT)) as server:
+            began = self.meet()[0]
+            if self.me in machines:
+                threads = [in_thread(send, self.me + step, began + int(seconds)) for step in range(1, 5)]
+                for thread in [in_thread(take, server.accept()[0]) for _ in threads]:
+                    thread.join()
+        rate = round(sum(taken) / 1e6 / (time.time() - began)) if taken else 0
+        rates = self.meet(30, {str(rate): 1} if taken else {})[1]
+        self.say("MB/s into each machine:", *sorted(map(int, rates.elements())))
 
     def up(self, build: str) -> None:
         """BUILD. Starts it on empty disks, and waits until it serves."""
@@ -186,7 +211,7 @@ class Steps(Machine):
         )
 
     def snapshots(self, count: str, rest: str = "4") -> None:
-        """COUNT[:REST]. Times so many snapshots beside the next steps, with seconds of rest before and after each."""
+        """COUNT[:REST]. Times so many snapshots beside the next steps, each between two rests."""
 
         def make() -> None:
             words = (self.kit / "snapshot_pause.py", "make", "--dir", self.data, "--count", count)
@@ -208,6 +233,8 @@ class Steps(Machine):
                         message = re.sub(r"\d+", "#", event["message"])[:70]
                         events[message].append([at, event.get("peer", event.get("range", event.get("node")))])
                         examples[message] = line[40:340]
+                        if "pause_ms" in event:
+                            self.note("attempt", event=event)
             latest = {message: times[-3000:] for message, times in events.items()}
             self.note("log", process=path.stem, events=latest, examples=examples)
             path.unlink()

@@ -26,6 +26,7 @@ INFO = re.compile(
     r"|total_error_replies|messages_forwarded|forwarders_left|errorstat_\w+):(?:count=)?(\d+)",
     re.MULTILINE,
 )
+WAITS, FIELD = re.compile(r"^(waits_ms_\w+):(.*)", re.MULTILINE), re.compile(r"(\w+)=([\d.]+)")
 STATUS = ("ranges", "under_replicated", "without_majority", "moves_open", "moves_done")
 
 
@@ -177,7 +178,10 @@ class Machine:
             time.sleep(0.2)
 
     def router_counts(self) -> Counter[str]:
-        return Counter({name: int(count) for name, count in INFO.findall(self.ask_router("INFO"))})
+        counts = Counter({name: int(count) for name, count in INFO.findall(self.ask_router("INFO"))})
+        for line, fields in WAITS.findall(self.ask_router("INFO waitstats")):
+            counts.update({f"{line}.{name}": round(float(ms)) for name, ms in FIELD.findall(fields)})
+        return counts
 
     def status(self) -> Json:
         with contextlib.suppress(ValueError):

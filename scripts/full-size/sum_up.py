@@ -19,6 +19,25 @@ WAYS = (("reads", "writes"), ("reads",), ("writes",))
 LEFT_OUT = "it goes on without a peer"
 
 
+def routed(run: Records, name: str) -> None:
+    """The routers' counts, and the mean time in each phase of all requests, and of the slowest."""
+    counts = add(each["counts"] for each in run.named("routed", name))
+    print("    routers:", {key: count for key, count in counts.items() if not key.startswith("waits_")})
+    for way in ("read", "write"):
+        bounds = defaultdict[float, Counter[str]](Counter)
+        for key, count in counts.items():
+            line, _, field = key.partition(".")
+            if line.startswith(f"waits_ms_{way}_"):
+                bounds[float(line.rpartition("_")[2])][field] = count
+        every, slowest = add(bounds.values()), Counter[str]()
+        for bound in sorted(bounds, reverse=True):
+            slowest.update(bounds[bound] if slowest["calls"] * 200 < every["calls"] else {})
+        for sums in (every, slowest) if every else ():
+            calls = sums["calls"]
+            phases = (f"{phase} {ms / calls:.1f}" for phase, ms in sums.items() if phase != "calls")
+            print(f"    {calls / every['calls']:.1%} of {way}s:", ", ".join(phases))
+
+
 def trials(run: Records) -> None:
     """Each steady load."""
     for window in (each for each in run.windows if "lost" not in each):
@@ -39,7 +58,7 @@ def trials(run: Records) -> None:
         }
         used["all"] = sum(it["cpu", place] for place in BUSY)
         print("    us:", ", ".join(f"{what} {count * 1e6 / rate:.0f}" for what, count in used.items()))
-        print("    routers:", dict(add(each["counts"] for each in run.named("routed", name))))
+        routed(run, name)
         for role, machines in {"node": run.it.node_machines, "router": run.it.router_machines}.items():
             print(f"    {run.loops(machines, role, span)}; bare {run.bare(machines, span)}")
             print(f"        {run.shares(machines, span)}")
@@ -112,7 +131,7 @@ class Loss:
         print(f"  single by second, from {min(seconds)}:", *singles)
         loads = [each for kind in KINDS for each in run.named(kind, self.name)]
         print("  never sent:", sum(it["unsent"] for it in loads), "wrong:", sum(it["wrong"] for it in loads))
-        print("  routers:", dict(add(each["counts"] for each in run.named("routed", self.name))))
+        routed(run, self.name)
         for kind in ("written", "read"):
             lines = (each["lines"] for each in run.all[kind] if each["label"] == self.label)
             print(f"  {kind}:", dict(add(json.loads(it[-1]) if it else {"missing": 1} for it in lines)))
@@ -141,6 +160,8 @@ def losses(run: Records) -> None:
 
 def snapshots(run: Records) -> None:
     """Each snapshot, and how clients fared meanwhile."""
+    for each in run.all["attempt"]:
+        print(*(f"{name}={value}" for name, value in each["event"].items()))
     for each in run.all["snapshot"]:
         span = (each["sent_ms"] / 1000 - 0.5, each["answered_ms"] / 1000 + 0.5)
         print(f"{each['reply']} after {each['answered_ms'] - each['sent_ms']} ms")
