@@ -114,6 +114,7 @@
 - [Cold links: rounds and gaps, tried again](decisions/cold-links.md). Neither turning in rounds nor a gap on each link raised the rate within 10 ms on 30 nodes, so both were taken out. The gap is back for large clusters. Both targets are missed.
 - [A replay fetches its rows ahead](decisions/cold-restarts.md). Reading threads run ahead of the replay, and a node whose writes wait for the disk keeps a shorter log.
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
+- [Convoys for contested keys](decisions/convoys.md). On 450 nodes, reads of the few busiest keys were asked up to eight times, and their nodes set the peak. They now take the log, one request at a time. The peak rose by 13%.
 - [Prefetches that the processor drops](decisions/dropped-prefetches.md). Our bursts of prefetches mostly did nothing. A node now asks for each copy a few calls ahead, in four steps.
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
 - [The stalls under `realistic`](decisions/first-touches.md). Four in five long turns were a loop's first use of a huge page. Another thread now comes first for every size of block, in routers too.
@@ -340,7 +341,7 @@
 - [Two tests that raced with placement](measurements/two-tests-that-raced.md). Each failed once in a whole run of the checks, because the coordinator did something legal that the test had not allowed for. One needed another set-up, and the other had found a bug.
 - [Upgrading from format 5, and installing](measurements/upgrading-from-format-5.md). Someone who wrote none of the code followed the changelog, killed `5afc9e75` in mid-action, ran the fixed bugs' long scripts and installed the program. Nothing acknowledged was lost. One fixed bug had come back.
 - [What the fixes cost in speed](measurements/what-the-fixes-cost.md). In a sound cluster, any loss against the last release is within the spread of our runs. One series had payments 7% lower, and a later one had them level.
-- [Where requests wait, on 450 nodes](measurements/where-requests-wait.md). Not run yet.
+- [Where requests wait, on 450 nodes](measurements/where-requests-wait.md). Busy keys set the peak, and then the slowest machines. It rose from 2.25 to 2.9 million a second. A rack's loss fails 309 requests, where it failed 6,024. Snapshots are made. **Transfers through 32 banks overload one node from 30,000 a second.**
 - [Where this round's speed went](measurements/where-the-speed-went.md). Each suspect was switched off by itself. Atomic `MGET` cost the most, then reads that wait for owed writes, then two syncs in a row. Most of the loss is waiting, and not work.
 
 ## Bugs: backups
