@@ -94,7 +94,7 @@ It is on once rules 7 are signed. No stored format of the release changed.
 
 ## Measured
 
-**On 450 nodes** on separate machines, under 1.47 million operations and 30,000 transfers a second, both of two snapshots were made at the first attempt. No plain request failed around the first. Transfers were failing in that run for a cause of their own: the busiest bank's leader was full.
+**On 450 nodes** on separate machines, under 1.47 million operations and 30,000 transfers a second, both of two snapshots were made at the first attempt. No plain request failed around the first, and 4,248 did around the second. Transfers were failing in that run for a cause of their own: the busiest bank's leader was full.
 
 | ms | Invite | Arm | Pause | Prove | End | Sessions |
 |---|---|---|---|---|---|---|
@@ -115,7 +115,7 @@ The second misses the target of 10 s. That log did not say whether the bank's ra
 
 With four routers of three threads each and no starved node, the pause took 3 to 12 ms in six snapshots. In memory, a range whose three voters have round trips of 1 s used to have every snapshot under payments refused. One is now made in 16 s, and no other range's write waits over 40 ms. We did not trace those 16 s.
 
-In the simulator, 120 seeds of `promises`, `liar`, `forks`, `outages` and cells passed with the feed on. Its liar now disarms and denies that. Of 12 seeds with a starved node and a lost rack, one failed with either design.
+In the simulator, 120 seeds of `promises`, `liar`, `forks`, `outages` and cells passed with the feed on. Its liar now disarms and denies that. It soon catches a late `Finish` that corrects nothing. But 24 seeds missed a router that marks after its pause, so the rules of the moment rest on scenarios. Of 12 seeds with a starved node and a lost rack, one failed with either design.
 
 ## What each round costs
 
