@@ -275,6 +275,7 @@
 
 ## Measurements
 
+- [1,000 nodes in cells](measurements/1000-nodes-in-cells.md). Not run yet.
 - [1,000 nodes and a million ranges](measurements/1000-nodes.md). The cluster started, repaired a lost rack, and lost no write. It missed every target: about one request in 1,000 failed at a twelfth of the intended load, and no snapshot was made.
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
 - [450 nodes, forwarded](measurements/450-nodes-forwarded.md). Forwarders and a router's threads halved a single request's median. **The peak, the CPU and a rack's loss got worse.**
