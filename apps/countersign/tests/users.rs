@@ -38,7 +38,7 @@ fn users_are_added_changed_and_removed_while_a_router_serves() {
     expect(&mut client, &["AUTH", "ann", changed["password"].as_str().unwrap()], None);
     assert_eq!(
         user(&["list"]).unwrap()[1],
-        json!({ "name": "ann", "read_only": true, "prefixes": ["{ann}"], "add_only": false, "delete_spans": false, "write_once": [] })
+        json!({ "name": "ann", "read_only": true, "prefixes": ["{ann}"], "add_only": false, "delete_spans": false, "write_once": [], "background": false, "rate": null })
     );
 
     user(&["remove", "ann"]).unwrap();
