@@ -1,6 +1,6 @@
 # Payments before batch jobs
 
-> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. It holds at 300 payments a second. **A job on every account of a busy bank still hurts.**
+> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Payments' p99 beside a job is now 1.3 to 2.9 times the usual, where it was up to forty. **The target was two.**
 
 ## The problem
 
@@ -50,16 +50,27 @@ The scenarios in `transactions/background.rs` have real nodes that take eight wr
 
 So two runs of three met the target for the first three jobs, and one missed it. That build still had the second and third faults below.
 
+The final build has one run, on a shared machine with its data in memory. No payment failed.
+
+| p99, in ms | Alone | Transactions, same router | Another router | `MGET`s | A bulk load | Pipelined payments |
+|---|---|---|---|---|---|---|
+| As above | 5.2 | **14.9** | 9.2 | 6.8 | 8.0 | 8.3 |
+| 2,000 a second, and a job on all 1,000 accounts | 12.5 | 17.2 | **32.5** | 16.9 | | |
+| That, before | | | 977 | 204 | | |
+
+The transactions of 500 made 18 and 19 a second, and those of 1,000 made six, against ten before.
+
 ## Wrong guesses
 
 - **That the last pass should give nothing back.** The payment that has just been given one account usually wants a second, so the two were in deadlock nearly every time. That cost 28 times the usual p99 in a first model. Now it yields for up to 16 passes.
 - **That a firm transaction could go on yielding to those that were under way.** It also has them resolved after 10 ms, and they come again with their old ages. It now yields to them for 10 ms only.
-- **That it could turn firm in the middle of a pass, when its time ran short.** At 2,000 payments a second beside a job on all 1,000 accounts, a seventh to a third of payments failed. `SLOWLOG` showed waits of over a second for locks. A yielding lock that still queues has no one resolved, so it was likely in deadlock.
+- **That it could turn firm in the middle of a pass, when its time ran short.** At 2,000 payments a second beside a job on all 1,000 accounts, a seventh to a third of payments failed. `SLOWLOG` showed waits of over a second for locks. A yielding lock that still queues has no one resolved, so the two were in deadlock. Now it turns firm only between passes, and none fails.
 - **That wide reads hurt only by their locks.** Four readers also took a router's whole thread, and tripled the median. They now share 50,000 keys a second while it serves payments.
 
 ## What stands in the way
 
-- At 2,000 payments a second through one bank, beside a job on 500 of 600 accounts, p99 went from 5.6 to 14.8 ms. Beside `MGET`s of all 1,000 accounts it went from 13 to 27, where it was 204. Those are single runs.
+- At 2,000 payments a second through one bank, beside a job on 500 of 600 accounts, p99 went from 5.6 to 14.8 ms. That is one run, of the build before the last.
+- On its own router, a job costs payments more than on another. We infer that planning and answering 500 steps in one turn is the cause, and did not trace it.
 - Threads and routers rest apart, so a job that is spread over many does that much more harm.
 - A firm transaction holds payments up for as long as its missing locks take, and then rests for 350 ms at most.
 - A job does not know which account is the payments' bank, so it locks that too.
