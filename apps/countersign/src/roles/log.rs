@@ -619,7 +619,8 @@ mod tests {
             (0..100).for_each(|_| tracing::info!(target: "countersign_node::replica", "a step"));
             assert_eq!(log.lock().asked, 0);
             (0..2).for_each(|_| log.hand_over_notes());
-            assert_eq!((log.lock().asked, BufReader::new(&reader).lines().take(100).count()), (1, 100));
+            assert_eq!(log.lock().asked, 1);
+            assert_eq!(BufReader::new(&reader).lines().take(100).count(), 100);
             tracing::warn!(target: "countersign_node::replica", "trouble");
             assert_eq!(log.lock().asked, 2);
         });
