@@ -135,7 +135,9 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space, sweep: u64) -> io::
         false,
     )? {
         let entry = entry?;
-        if entry.value.is_none() && frozen.buffer.erased.hides(space, entry.key(), 0) {
+        // Older runs lose the spans that were deleted, but a batch may have come since.
+        let is_batched = || frozen.buffer.batches.get(space, entry.key()).is_some();
+        if entry.value.is_none() && frozen.buffer.erased.hides(space, entry.key(), 0) && !is_batched() {
             continue;
         }
         writer.add(entry.row())?;

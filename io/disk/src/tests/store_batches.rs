@@ -85,3 +85,17 @@ fn a_batch_replaces_an_old_value_that_was_only_noted() {
     checkpoint(&mut store);
     assert!(store.get(Space::Past, b"past") == Ok(Some(value[..].into())));
 }
+
+/// As when a restore clears and fills a range, and a client deletes a key before the next checkpoint.
+#[test]
+fn a_row_that_is_deleted_from_a_batch_in_a_cleared_span_stays_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, value) = (open_store(dir.path()), [7; 5_000]);
+    store.delete_span(Space::Data, &Span::default());
+    store.write_sorted(Space::Data, &[(b"deleted", &value), (b"kept", &value)]);
+    store.write(Space::Data, b"deleted", None);
+    let keys = |store: &mut dyn Rows| Vec::from_iter(contents(store, Space::Data).unwrap().into_keys());
+    assert_eq!(keys(&mut store), ["kept"]);
+    checkpoint(&mut store);
+    assert_eq!(keys(&mut store), ["kept"]);
+}
