@@ -32,11 +32,12 @@ An answer has a nonce, and an affidavit has none. We found four ways to use an o
 | The same on a deposit, which A threw away because its log had the entry | A keeps it until its log has an entry of the deposit's term |
 | B returns on a disk that has forgotten the term, and acknowledges the entry | It counts only for the start of B that A has on record. A reads no note of another start before its disk has that |
 
-The last rule also means that an affidavit need not wait for a sync.
+We first took the last rule to mean that an affidavit need not wait for a sync. A second reader found a fifth way. B signs, crashes before its disk has the term, and passes the entry in the old term on a deposit. A never hears that start, and throws the deposit away, since its log has the entry and the term. Shown the affidavit, it dropped an answered write.
+So a voter's affidavit now waits for the sync, as its vote does. So does an answer to a `Fetch` that carries one: a liar could vote before it was asked, and fetch the leader's opening. Both are staged, and failed before. A preview of the log could carry that opening too, and waits likewise. That one is not staged.
 
 **Cost.** One signature for each voter, and about 90 bytes each in the opening, in elections beside a voter that is not heard. No other election changes, and no write. A signature is checked only by a copy that is stuck. We did not time a failover with it.
 
 **What is left.** The range still waits if B restarted while A was down, if B loses its disk and returns, or if a second copy has fetched the unsent entry and [both doubt it](../bugs/replication/two-short-terms.md). It also waits until the upgrade is signed.
 After a power cut the line may be lost with the page, but then the node goes on without B only by a vouch, which says that nothing was lost.
 
-**Tests.** The scenarios in `affidavits.rs` need no seed. The former known issue of an unsent entry passed as soon as this was built, and so did the simulator's seed. Raft's `liar/range/affidavits.rs` has the four replays, and each has a planted bug.
+**Tests.** The scenarios in `affidavits.rs` need no seed. The former known issue of an unsent entry passed as soon as this was built, and so did the simulator's seed. Raft's `liar/range/affidavits.rs` has these replays, and each has a planted bug.

@@ -54,5 +54,5 @@ pub use environment::{Environment, NextTick, Output, Outputs, Trust};
 pub use limits::Timer;
 pub use log::Log;
 pub use members::{Change, Members, Verdict};
-pub use raft::{Raft, Saved};
+pub use raft::{Raft, Saved, has_affidavits};
 pub use state::{Data, Unwritten};

@@ -10,6 +10,7 @@ mod meetings;
 mod openings;
 mod passing;
 
+pub use affidavits::has_affidavits;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::history::Promise;
 use countersign_types::wire::raft::{
@@ -375,7 +376,9 @@ impl<C: Change> Raft<C> {
                 let (mut slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
                 slice.oldest |= is_far;
                 if self.state.check_own(&slice.view(), out) {
-                    self.state.send(from, Fetched { slice, last: log.last() }, out);
+                    let after_sync = has_affidavits(&slice.view());
+                    let message = Fetched { slice, last: log.last() };
+                    out.push(Output::Send { to: from, term: self.state.term, message, after_sync });
                 }
             }
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),

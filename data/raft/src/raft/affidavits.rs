@@ -10,12 +10,19 @@
 //! - of a log that has an entry of its term or a later one;
 //! - of entries that the copy has passed, deposited or noted while its log had none, which the owner keeps through a restart;
 //! - once the copy has taken a message from another start of the signer, whose disk may have forgotten the term.
+//!
+//! That start could pass the entry on a deposit alone. So no affidavit leaves before its signer's disk has the term.
 
 use countersign_types::Signed;
 use countersign_types::wire::history::Affidavit;
 use countersign_types::wire::raft::affidavits_in;
 
 use super::*;
+
+/// Whether the slice must wait for a sync, if its sender's disk may lack some of it.
+pub fn has_affidavits(slice: &SliceView) -> bool {
+    slice.entries().any(|(entry, _)| affidavits_in(entry.payload).next().is_some())
+}
 
 impl<C: Change> Raft<C> {
     /// For a copy that stands or votes. A voter that is heard can ask for itself.

@@ -103,7 +103,7 @@ impl<C: Change> Raft<C> {
                         + env.lag_ms(from.node),
                 );
                 if let Some(affidavit) = self.swear(env) {
-                    self.state.send(from, RaftMessage::Affidavit(affidavit.into()), out);
+                    self.state.promise(from, RaftMessage::Affidavit(affidavit.into()), out);
                 }
                 self.state.promise(from, RaftMessage::Vote { pre_vote }, out);
             }

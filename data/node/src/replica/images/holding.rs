@@ -1,6 +1,6 @@
 //! What a copy does for others that need an image, or the entries that they have missed.
 
-use countersign_raft::{Data, Environment, Index, Slice};
+use countersign_raft::{Data, Environment, Index, Slice, has_affidavits};
 use countersign_types::Hash;
 use countersign_types::disk::Queue;
 use countersign_types::order::Seat;
@@ -183,7 +183,9 @@ impl Images {
         let max_bytes = catch_up::slice_bytes(self.source.holds_for(to), turn.env);
         let (slice, hash) = catch_up::answer(copy, asked, stored, max_bytes);
         turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
-        turn.out.send(to, Body::Missed { nonce, slice: slice.into(), hash });
+        let send =
+            if asked.is_preview && has_affidavits(&slice.view()) { Action::Promise } else { Action::Send };
+        turn.out.push(send(to, Body::Missed { nonce, slice: slice.into(), hash }));
     }
 }
 

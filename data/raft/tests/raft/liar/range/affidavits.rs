@@ -1,5 +1,7 @@
 //! A liar shows a restarted copy what its silent peer once signed. Random runs seldom get there.
 
+use countersign_types::wire::raft::affidavits_in;
+
 use super::*;
 
 const HOLDER: usize = 0;
@@ -14,6 +16,11 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
+        Self::told(|write| vec![(11, RaftMessage::RequestVote { last: write.at, pre_vote: false })])
+    }
+
+    /// The signer signs on these messages of the liar's, and has yet to sync.
+    fn told(messages: impl FnOnce(Link) -> Vec<(Term, RaftMessage)>) -> Self {
         let mut range = Range::new(Cast::Three, Random::seed_from_u64(0));
         range.copies.iter_mut().for_each(|it| it.view.signed = Some(RefCell::default()));
         range.boldness = 0;
@@ -26,7 +33,7 @@ impl Stage {
         stage.range.sync(HOLDER);
         stage.range.messages.clear();
         stage.range.copies[SIGNER].view.unheard = vec![stage.node(HOLDER)];
-        stage.say(SIGNER, 11, RaftMessage::RequestVote { last: write.at, pre_vote: false });
+        messages(write).into_iter().for_each(|(term, message)| stage.say(SIGNER, term, message));
         stage.range.copies[SIGNER].view.unheard.clear();
         assert_eq!(stage.range.affidavits().len(), 1);
         stage
@@ -120,4 +127,43 @@ fn nor_if_the_signer_has_restarted_and_then_taken_the_entry_in_the_old_term() {
     stage.range.run_fairly(10 * TICK_MS, true);
     assert_eq!(stage.range.answered, stage.write);
     assert!(stage.keeps_the_write());
+}
+
+/// The signer forgets its term in a crash, and passes the write on a deposit. The holder hears nothing of that start, and
+/// throws the deposit away because its own disk has the entry.
+fn outlasts_a_forgotten_term(mut stage: Stage) -> bool {
+    let has_left = stage.range.to_liar.iter().any(|it| match &it.message {
+        RaftMessage::Fetched { slice, .. } => {
+            slice.view().entries().any(|(entry, _)| affidavits_in(entry.payload).next().is_some())
+        }
+        message => matches!(message, RaftMessage::Affidavit(_)),
+    });
+    let Copy { member, durable, unsynced, view, .. } = &mut stage.range.copies[SIGNER];
+    view.signed.take_if(|_| !has_left);
+    (*member, *unsynced) = (Member::start(member.raft.me(), durable.clone()), Vec::new());
+    stage.range.restart(SIGNER);
+    stage.range.copies[SIGNER].view.out = vec![stage.node(HOLDER)];
+    for _ in 0..20 {
+        stage.range.wait(TICK_MS);
+        stage.range.lead_to(SIGNER, 10, stage.write, 2);
+        stage.range.sync(SIGNER);
+        std::mem::take(&mut stage.range.to_liar).into_iter().for_each(|it| stage.range.answer(it));
+    }
+    assert_eq!(stage.range.answered, stage.write);
+    stage.range.messages.clear();
+    stage.range.collect(HOLDER, stage.node(SIGNER));
+    stage.keeps_the_write()
+}
+
+#[test]
+fn a_voters_affidavit_does_not_leave_before_its_term_is_on_disk() {
+    assert!(outlasts_a_forgotten_term(Stage::new()));
+}
+
+/// The liar votes before it is asked, and fetches the opening.
+#[test]
+fn a_leaders_affidavit_does_not_leave_before_its_term_is_on_disk() {
+    use RaftMessage::{Fetch, TimeoutNow, Vote};
+    let messages = vec![(10, TimeoutNow), (11, Vote { pre_vote: false }), (11, Fetch { after: 1 })];
+    assert!(outlasts_a_forgotten_term(Stage::told(|_| messages)));
 }
