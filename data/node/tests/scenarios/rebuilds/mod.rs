@@ -227,10 +227,14 @@ fn a_survivor_that_loses_its_disk_afterwards_does_not_begin_the_range_again() {
     ["k", "later"].into_iter().for_each(|key| cluster.assert_holds(key));
 }
 
-/// UNTIL-SIGNED: only a range's own count of epochs begins again, and could meet its old values.
+/// UNTIL-SIGNED: the older rules. Only a range's own count of epochs begins again, and could meet its old values.
 #[test]
 fn new_snapshots_are_exact_if_the_survivor_had_missed_a_split() {
-    let mut cluster = Cluster::under(countersign_types::RulesVersion::SHARED, 5, 1);
+    rebuild_after_a_missed_split(Cluster::under(countersign_types::RulesVersion::SHARED, 5, 1));
+    rebuild_after_a_missed_split(Cluster::new(5, 1));
+}
+
+fn rebuild_after_a_missed_split(mut cluster: Cluster) {
     let [lost @ .., survivor] = cluster.voters();
     ["a", "z"].into_iter().for_each(|key| cluster.set(key, "first"));
     open_snapshot(&mut cluster);

@@ -130,7 +130,10 @@ fn no_snapshot_opens_while_an_outcome_is_in_dispute() {
 /// It has an outcome that the others lack, which no comparison has found yet.
 #[test]
 fn a_copy_that_does_not_open_a_snapshot_keeps_the_same_clock_as_those_that_do() {
-    let mut cluster = Cluster::under(RulesVersion::SHARED, 3, 1);
+    RULES.map(|rules| Cluster::under(rules, 3, 1)).into_iter().for_each(assert_keeps_the_same_clock);
+}
+
+fn assert_keeps_the_same_clock(mut cluster: Cluster) {
     let [leader, altered, _] = cluster.voters();
     cluster.lose(move |sent| crate::altered::has_manifest(sent, leader));
     cluster.run(20_000);
