@@ -147,3 +147,61 @@ fn a_range_that_is_rebuilt_from_a_copy_which_missed_a_snapshot_is_past_its_epoch
     cluster.settle();
     assert!(epoch(&cluster, survivor) >= made_in);
 }
+
+/// The home commits before the upgrade is signed, so its outcome has no epoch.
+#[test]
+fn a_payment_from_before_the_signing_joins_a_new_snapshot_and_not_an_old_one() {
+    let mut cluster = two_ranges_under(RulesVersion::SHARED, 3);
+    let old = snapshot(&mut cluster);
+    let finish = stop_at(&mut cluster, pay("1", 30), is_finish);
+    assert_eq!(cluster.await_result(0), balances([70, 130]));
+    cluster.amend(|charter| charter.rules = RulesVersion::NEWEST);
+    cluster.run(1_000);
+    begin(&mut cluster);
+    drive(&mut cluster, 600);
+    cluster.heal();
+    cluster.deliver_again(&[finish]);
+    let new = made(&mut cluster);
+    assert_eq!(cluster.ask(0, pay("2", 5)), balances([65, 135]));
+    await_no_locks(&mut cluster);
+    assert_eq!([old, new].map(|id| balances_at(&mut cluster, id)), [[100, 100], [70, 130]]);
+    assert_copies_alike(&mut cluster);
+}
+
+#[test]
+fn a_late_finish_outlasts_a_split_a_restart_or_a_move_after_the_opening() {
+    let events: [fn(&mut Cluster); 4] = [
+        |cluster| _ = cluster.split("{a}"),
+        |cluster| _ = cluster.split("{y}"),
+        |cluster| cluster.restart(cluster.voters()[0]),
+        |cluster| cluster.move_off(cluster.voters()[0]),
+    ];
+    for (number, event) in events.into_iter().enumerate() {
+        let mut cluster = two_ranges(4);
+        let earlier = snapshot(&mut cluster);
+        stop_at(&mut cluster, credit(BANK, 30), is_finish);
+        cluster.await_result(0).unwrap();
+        begin(&mut cluster);
+        drive(&mut cluster, 300);
+        event(&mut cluster);
+        cluster.heal();
+        let id = made(&mut cluster);
+        assert_eq!(cluster.ask(0, pay("2", 5)), balances([125, 75]));
+        await_no_locks(&mut cluster);
+        let held = [earlier, id].map(|id| balances_at(&mut cluster, id));
+        assert_eq!(held, [[100, 100], [130, 70]], "{number}");
+        assert_copies_alike(&mut cluster);
+    }
+}
+
+fn assert_copies_alike(cluster: &mut Cluster) {
+    cluster.settle();
+    let voters = cluster.voters();
+    voters.into_iter().for_each(|node| checkpoint(cluster, node));
+    let [one, two, three] = voters.map(|node| {
+        let rows = cluster.disk(node).contents(Space::Past).into_iter();
+        Vec::from_iter(rows.filter(|(key, _)| key.starts_with(b"{alice}")))
+    });
+    assert!(!one.is_empty() && one == two && one == three);
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.details);
+}
