@@ -57,6 +57,13 @@ The first row is no fair baseline, since its model was harsher. From the third, 
 - Beside a lost rack, a write takes a slow follower's disk twice, for the entry and for its deposit. An election there takes two more syncs, each of which waits for the one before. That is more than a request's 3.5 s.
 - A node that cannot carry the ranges which need it fails their requests until they are repaired.
 
+## A slow disk that was named only now and then
+
+Seed 5 found a node whose syncs had taken 600 ms for 14 s, and which `status` did not call slow. Its figure was the greater of its present wait and a mean over syncs. A slow disk ends few syncs, so the quick ones from before outweighed them: the mean was at most 38 ms after 8 s, and 77 after 14 s, where the limit is 100.
+So the figure followed the present wait, and the node was called well for the first 100 ms of each sync. Earlier runs had looked at other moments.
+
+The figure is now at least what both of the last two syncs took, which peers already went by. One slow sync still counts only while it lasts. We did not weigh the mean by time, since peers' limits rest on it too.
+
 ## A freeze of the whole cluster
 
 After every process had stood still for 5 s, all 64 writes that already lay in a router's sockets were refused, and none of 64 that came 0.2 s later. The router cannot date that input. Its client may have sent it 5 s ago, and be about to send it again. So this is [the guard against resent writes](timers-of-clients.md), and stays.

@@ -194,8 +194,10 @@ impl Cost {
         self.last_syncs_ms[0].min(self.last_syncs_ms[1])
     }
 
+    /// For operators. A disk that turns slow ends few syncs, so the quick ones before it hold the mean down for long.
     pub fn recent_sync_ms(&self, now: Millis) -> Millis {
-        if now - self.synced_at < COST_WINDOW_MS { self.sync_ms as Millis } else { 0 }
+        let sync_ms = self.steady_sync_ms().max(self.sync_ms as Millis);
+        if now - self.synced_at < COST_WINDOW_MS { sync_ms } else { 0 }
     }
 
     pub fn paused_percent(&self) -> u8 {
@@ -289,5 +291,16 @@ mod tests {
         cost.note_sync(0, 30);
         (0..60_000).step_by(20).for_each(|now| cost.note_tick(now, [0; 3], 0));
         assert_eq!((cost.told_ms(0), cost.recent_sync_ms(0), cost.recent_sync_ms(60_000)), (15, 30, 0));
+    }
+
+    #[test]
+    fn operators_are_told_of_a_disk_that_turns_slow_however_many_quick_syncs_came_before() {
+        let mut cost = Cost::default();
+        (0..10_000).for_each(|now| cost.note_sync(now, 1));
+        let told = [(10_600, 600), (11_200, 600), (11_800, 600), (11_801, 1)].map(|(now, took_ms)| {
+            cost.note_sync(now, took_ms);
+            cost.recent_sync_ms(now)
+        });
+        assert_eq!(told, [1, 600, 600, 1]);
     }
 }
