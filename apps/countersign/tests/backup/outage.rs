@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 use crate::bucket::{Bucket, Response};
-use crate::{assert_done, assert_refused, cluster, fill, verify};
+use crate::feed::noise;
+use crate::{FILLER_BYTES, assert_done, assert_refused, cluster, fill, still_keys, verify};
 
 const OUTAGE: Duration = Duration::from_secs(60);
 /// It begins in the middle of an upload.
@@ -61,8 +62,14 @@ fn a_backup_outlasts_a_minute_of_errors_from_s3() {
 
     let (place, source) = ("s3://backups/week/stormy", cluster(8, &[]));
     fill(&source);
+    // Values that compress would end the upload before the outage begins.
+    let (mut client, filler) =
+        (source.client(), still_keys().into_iter().filter(|it| it.1.len() == FILLER_BYTES));
+    for (seed, (key, _)) in (0..).zip(filler) {
+        client.insist(&[b"SET", &key[..], &noise(seed, FILLER_BYTES)]);
+    }
     source.ask::<Value>(&["backup", "create", "--to", place, "--endpoint", &failing]).unwrap();
-    assert!(outage.began.get().unwrap().elapsed() >= OUTAGE);
+    assert!(outage.began.get().expect("the backup ended before the outage began").elapsed() >= OUTAGE);
     source.ask::<Value>(&["backup", "create", "--to", "s3://backups/week/calm/", "--base", place]).unwrap();
     assert_done(verify(&["s3://backups/week/calm"]));
 }
