@@ -3,7 +3,9 @@
 //! The drill counts with one key, through a router of its own. A lie takes effect if that router is told a count which
 //! lacks an increment that it has seen acknowledged.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,9 +15,9 @@ use countersign_types::order::{Seat, Shape};
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::history::{Ask, Claim};
-use countersign_types::wire::raft::{RaftMessage, Slice};
-use countersign_types::wire::replica::{Body, Note};
-use countersign_types::{Bytes, Message, Peer, ProcessId};
+use countersign_types::wire::raft::{Position, RaftMessage, Slice};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Bytes, Message, Peer, ProcessId, RangeId};
 
 use crate::attempt::WAIT_FOR_ALERT;
 use crate::decoy::{Decoy, Lie};
@@ -210,7 +212,16 @@ pub fn denied_write(rig: &mut Rig) -> Result<()> {
     bail!("the copy that lacks the write lost {ELECTIONS} elections")
 }
 
-/// Returns false if the copy that has the write won the race to lead, so that there was nothing to deny.
+/// Whether the message carries the range's entry at `at`.
+fn carries(message: &Message, range: RangeId, at: Position) -> bool {
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = message else { return false };
+    notes.iter().filter(|note| note.range == range).any(|note| {
+        let Body::Raft(RaftMessage::Append(slice)) = note.body else { return false };
+        slice.view().links(Default::default()).any(|link| link.at == at)
+    })
+}
+
+/// Returns false if a copy that has the write won the race to lead, so that there was nothing to deny.
 fn deny_a_write(rig: &mut Rig) -> Result<bool> {
     let mut is_elected = false;
     with_a_range(rig, false, |rig, shape, others, counter| {
@@ -225,6 +236,15 @@ fn deny_a_write(rig: &mut Rig) -> Result<bool> {
         // The laggard may have been the leader, which the twins then go on following.
         let Some(count) = counter.ask(rig, &counter.increment(), TRY_FOR)? else { return Ok(()) };
         counter.count = count;
+
+        // A laggard may get the write as it wakes. If it then leads, it shows the write to the second twin.
+        let (twins, has_caught_up) = (&mut rig.played()?.twins, Rc::new(Cell::new(false)));
+        let (range, written) = (shape.range, twins.copy(Twin::First, shape.range)?.last);
+        let is_shown = has_caught_up.clone();
+        twins.overhear = Box::new(move |from, message, _| {
+            is_shown.set(is_shown.get() || (paused.contains(&from.id) && carries(&message, range, written)));
+            Some(message)
+        });
 
         // The second twin has never seen that write, and will vote for the laggard, which is made to stand as it wakes.
         let watch = rig.watch(Kind::ForkedRange, None)?;
@@ -248,7 +268,7 @@ fn deny_a_write(rig: &mut Rig) -> Result<bool> {
         let opening = rig.within(TRY_FOR, |rig| {
             Ok((rig.played()?.twins.copy(Twin::Second, shape.range)?.last.term > term).then_some(()))
         })?;
-        is_elected = opening.is_some();
+        is_elected = opening.is_some() && !has_caught_up.get();
         if !is_elected {
             return Ok(());
         }
