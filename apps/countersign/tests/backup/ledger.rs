@@ -116,6 +116,32 @@ impl Teller {
         }
     }
 
+    /// Also returns how many routers broke off before one answered.
+    pub fn create_snapshot_amid_crashes(&mut self) -> (String, usize) {
+        let mut broken = 0;
+        let token = eventually("a snapshot is made", || match self.client.call(&["SNAPSHOT", "CREATE"]) {
+            Ok(Reply::Bulk(token)) => Ok(String::from_utf8(token).unwrap()),
+            Ok(other) if !other.is_unavailable() => panic!("SNAPSHOT CREATE got {other:?}"),
+            failed => {
+                broken += usize::from(failed.is_err());
+                self.next_router();
+                Err(format!("SNAPSHOT CREATE got {failed:?}"))
+            }
+        });
+        (token, broken)
+    }
+
+    /// Each open snapshot's token, and whether it is whole.
+    pub fn list_snapshots(&mut self) -> Vec<(String, bool)> {
+        let Reply::Array(rows) = self.call("SNAPSHOT LIST") else { panic!("SNAPSHOT LIST gave no list") };
+        let read = |row: &Reply| {
+            let Reply::Array(row) = row else { panic!("{row:?}") };
+            let [Reply::Bulk(token), .., state] = &row[..] else { panic!("{row:?}") };
+            (String::from_utf8(token.clone()).unwrap(), format!("{state:?}").contains("whole"))
+        };
+        rows.iter().map(read).collect()
+    }
+
     pub fn create_snapshot(&mut self) -> String {
         match self.call("SNAPSHOT CREATE") {
             Reply::Bulk(token) => String::from_utf8(token).unwrap(),

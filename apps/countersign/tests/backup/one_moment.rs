@@ -1,5 +1,6 @@
 //! Snapshots and backups of a ledger that never stands still.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -72,6 +73,16 @@ fn a_hundred_trial_balances_in_a_row_are_exact_while_nodes_and_routers_are_kille
     take_trial_balances_amid_crashes(Teller::transfer_until);
 }
 
+/// A router that dies before it answers may leave its snapshot open, and the client must drop that.
+fn drop_unanswered(auditor: &mut Teller, broken: usize, dropped: &BTreeSet<String>) {
+    let left = auditor.list_snapshots();
+    assert!(left.iter().filter(|(_, is_whole)| *is_whole).count() <= broken, "{left:?}");
+    for (token, _) in left {
+        assert!(!dropped.contains(&token), "{token} was dropped, and is open");
+        auditor.call(&format!("SNAPSHOT DROP {token}"));
+    }
+}
+
 pub fn take_trial_balances_amid_crashes(kind: Transfers) {
     let scratch = tempfile::tempdir().unwrap();
     let mut cluster = ledger_cluster(scratch.path());
@@ -79,9 +90,9 @@ pub fn take_trial_balances_amid_crashes(kind: Transfers) {
         let (mut auditor, crashes) = (Teller::new(cluster.routers(), 0), &AtomicU64::new(0));
         thread::scope(|scope| {
             let audits = scope.spawn(move || {
-                let mut balances = 0;
+                let (mut balances, mut dropped) = (0, BTreeSet::new());
                 while balances < 100 || crashes.load(Ordering::SeqCst) < 4 {
-                    let token = auditor.create_snapshot();
+                    let (token, broken) = auditor.create_snapshot_amid_crashes();
                     auditor.next_router();
                     assert_eq!(
                         trial_balance(&auditor.list(&format!("AT {token} "))),
@@ -89,6 +100,10 @@ pub fn take_trial_balances_amid_crashes(kind: Transfers) {
                         "after {balances}"
                     );
                     auditor.call(&format!("SNAPSHOT DROP {token}"));
+                    dropped.insert(token);
+                    if broken > 0 {
+                        drop_unanswered(&mut auditor, broken, &dropped);
+                    }
                     balances += 1;
                 }
             });
