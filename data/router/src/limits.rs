@@ -30,6 +30,9 @@ pub const READ_TRIES: u8 = 4;
 /// One miss is usual for a key that is being written. After a second, its later reads go in convoys for this long.
 pub const CONTESTED_MISSES: u8 = 2;
 pub const LOGGED_KEY_MS: Millis = 1_000;
+/// But only if that read has taken this long. Where copies answer quickly, asking again is quicker than waiting for two
+/// syncs (journal/decisions/convoys.md).
+pub const CONTESTED_MS: Millis = 50;
 /// No read waits longer for the convoy ahead, so that two slow ones in a row still meet a deadline.
 pub const CONVOY_WAIT_MS: Millis = 100;
 /// Each turn looks at them all. A few keys are enough to fill a node, and those are the first to miss.

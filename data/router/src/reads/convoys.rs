@@ -43,7 +43,7 @@ impl Convoys {
 }
 
 impl Router {
-    /// Writes have come between the copies' answers to this read, more than once.
+    /// Writes have come between the copies' answers to this read, more than once, and it has taken long.
     pub(crate) fn begin_convoy(&mut self, now: Now, number: u64) {
         let Some(pending) = self.table.get(number).filter(|it| it.command.form == Form::Get) else { return };
         let (hash, logged_until_ms) = (hash_of(&pending.command), now.steady_ms + LOGGED_KEY_MS);

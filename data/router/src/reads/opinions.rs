@@ -14,7 +14,8 @@ use countersign_types::{Millis, Now, ProcessId};
 
 use crate::Router;
 use crate::limits::{
-    CONTESTED_MISSES, LARGE_BYTES, MAX_OPINION_MS, MAX_STRETCH_MS, OPINION_MS, PASS_OVER_TICKS, READ_TRIES,
+    CONTESTED_MISSES, CONTESTED_MS, LARGE_BYTES, MAX_OPINION_MS, MAX_STRETCH_MS, OPINION_MS, PASS_OVER_TICKS,
+    READ_TRIES,
 };
 use crate::reads::leases::Cover;
 use crate::reads::tally::{Agreement, Count};
@@ -174,7 +175,8 @@ impl Router {
             pending.wanted = Wanted::Agreed;
             self.counters.reads_through_log += reads;
         }
-        let is_contested = misses >= CONTESTED_MISSES && pending.tally.was_owed();
+        let is_slow = now.steady_ms >= pending.submitted_ms + CONTESTED_MS;
+        let is_contested = misses >= CONTESTED_MISSES && is_slow && pending.tally.was_owed();
         // Otherwise another attempt is already on its way.
         if leader.is_some_and(|leader| pending.stage == Stage::Sent(leader)) {
             self.dispatch(now, number, hops);

@@ -1,18 +1,24 @@
 //! A key that writes keep changing between the copies' answers is read through the log, one request at a time.
 
+use countersign_types::machine::TICK_MS;
 use countersign_types::wire::client::{Basis, Wanted};
 
 use crate::opinions::{BASIS, asked, claim, opine, reply};
 use crate::rig::{Rig, done, get};
 
+const CONTESTED_MS: u64 = 50;
 const CONVOY_WAIT_MS: u64 = 100;
 const LOGGED_KEY_MS: u64 = 1_000;
 
-/// One read of `a` that misses so many times, each for a later write, and is then answered.
-fn miss(rig: &mut Rig, times: u64) {
+/// One read of `a` that misses so many times, each for a later write, and is then answered. Its first attempt takes
+/// `first_ms`.
+fn miss(rig: &mut Rig, times: u64, first_ms: u64) {
     rig.submit(get("a"));
     for attempt in 0..=times {
         let (number, second) = asked(rig);
+        if attempt == 0 {
+            rig.wait(first_ms);
+        }
         let basis = Basis { index: 70 + 10 * attempt, ..*BASIS };
         let later =
             Basis { index: basis.index + 5, rests_on: basis.index + 5, owes: basis.index + 5, ..basis };
@@ -28,7 +34,7 @@ fn sent(rig: &mut Rig) -> Vec<(u64, Wanted)> {
 
 fn contested() -> (Rig, u64) {
     let mut rig = Rig::new();
-    miss(&mut rig, 2);
+    miss(&mut rig, 2, CONTESTED_MS);
     rig.submit(get("a"));
     let [(first, Wanted::Agreed)] = sent(&mut rig)[..] else { panic!("it takes the log at once") };
     (rig, first)
@@ -37,8 +43,15 @@ fn contested() -> (Rig, u64) {
 #[test]
 fn one_miss_begins_no_convoy() {
     let mut rig = Rig::new();
-    miss(&mut rig, 1);
-    miss(&mut rig, 0);
+    miss(&mut rig, 1, CONTESTED_MS);
+    miss(&mut rig, 0, 0);
+}
+
+#[test]
+fn quick_misses_begin_no_convoy() {
+    let mut rig = Rig::new();
+    miss(&mut rig, 3, CONTESTED_MS - TICK_MS);
+    miss(&mut rig, 0, 0);
 }
 
 #[test]
