@@ -10,11 +10,10 @@ mod meetings;
 mod openings;
 mod passing;
 
-pub use affidavits::has_affidavits;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::history::Promise;
 use countersign_types::wire::raft::{
-    Appended, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, opening_with,
+    Appended, Entry, Index, Link, Position, RaftMessage, Slice, SliceView, Term, affidavits_in, opening_with,
 };
 use countersign_types::{Millis, ProcessId, prefetch};
 
@@ -27,6 +26,11 @@ use crate::log::Log;
 use crate::members::{Change, Members, Verdict};
 use crate::recovery::{Adopted, Recovery};
 use crate::state::{Data, Fit, State, Unwritten};
+
+/// Whether the slice must wait for a sync, if its sender's disk may lack some of it.
+pub fn has_affidavits(slice: &SliceView) -> bool {
+    slice.entries().any(|(entry, _)| affidavits_in(entry.payload).next().is_some())
+}
 
 /// What a copy starts from. Its entries after `commit` are given to [`Raft::replay`].
 pub struct Saved {

@@ -15,14 +15,8 @@
 
 use countersign_types::Signed;
 use countersign_types::wire::history::Affidavit;
-use countersign_types::wire::raft::affidavits_in;
 
 use super::*;
-
-/// Whether the slice must wait for a sync, if its sender's disk may lack some of it.
-pub fn has_affidavits(slice: &SliceView) -> bool {
-    slice.entries().any(|(entry, _)| affidavits_in(entry.payload).next().is_some())
-}
 
 impl<C: Change> Raft<C> {
     /// For a copy that stands or votes. A voter that is heard can ask for itself.
