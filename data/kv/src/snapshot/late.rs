@@ -92,13 +92,8 @@ impl Late {
 
     /// Adds itself to the step's effects, as the last. No range owns that one's space, so it is not stored.
     pub(crate) fn join(mut self, effects: &mut Vec<Effect>, source: &mut dyn Rows) -> Result<(), DiskError> {
-        // This only brings the rows into the caches, so that applying the entry need not wait for the disk.
-        for Effect { space, key, .. } in effects.iter().filter(|it| has_old_value(it)) {
-            source.get(*space, key)?;
-            for &epoch in self.own.iter().chain(&self.later) {
-                source.get(Space::Past, &versions::key(*space, key, epoch))?;
-            }
-        }
+        // So that applying the entry need not wait for the disk.
+        fetch(effects, self.own.iter().chain(&self.later), source)?;
         effects.extend(self.list.take());
         effects.push(Effect {
             space: Space::Kept,
@@ -130,6 +125,28 @@ impl Late {
         }
         Ok(())
     }
+}
+
+/// Brings the rows of these changes into the caches, with their old values of these epochs.
+fn fetch<'a>(
+    changes: &[Effect],
+    epochs: impl Iterator<Item = &'a Epoch> + Clone,
+    source: &mut dyn Rows,
+) -> Result<(), DiskError> {
+    for Effect { space, key, .. } in changes.iter().filter(|it| has_old_value(it)) {
+        source.get(*space, key)?;
+        for &epoch in epochs.clone() {
+            source.get(Space::Past, &versions::key(*space, key, epoch))?;
+        }
+    }
+    Ok(())
+}
+
+/// Fetches what a `Finish` with these rows may read for the open snapshots, even if the `source` still lacks its locks.
+pub fn rehearse(rows: &[Effect], bounds: &Span, source: &mut dyn Rows) -> Result<(), DiskError> {
+    let ((changes, epoch), list) = (split(rows), List::load(bounds, source)?);
+    let (own, later) = list.epochs_around(epoch);
+    if list.has_open() { fetch(changes, [&own].into_iter().chain(later), source) } else { Ok(()) }
 }
 
 /// Whether these are the effects of a late `Finish`. No other entry changes what a snapshot holds.

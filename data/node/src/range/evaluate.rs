@@ -97,6 +97,11 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
             break;
         }
     }
+    if let Command::Across(step) = it
+        && let Ask::Finish(finish) = &step.ask
+    {
+        kv::snapshot::late::rehearse(&finish.changes, bounds, rows)?;
+    }
     match it {
         Command::Watch { .. } => Ok(()),
         _ if it.writes() => kv::write(it, bounds, clock, rows, effects).map(drop),
@@ -107,10 +112,11 @@ pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), 
 /// The rows that a command names and may read.
 fn named_rows(command: &Command) -> Vec<(Space, Bytes)> {
     match command {
+        // It reads an id too if it is late, and the snapshot that makes it so may have yet to open here.
         Command::Across(step) if let Ask::Finish(finish) = &step.ask => finish
             .changes
             .iter()
-            .filter(|it| it.space == Space::Data)
+            .filter(|it| matches!(it.space, Space::Data | Space::Once))
             .map(|it| (it.space, it.key.clone()))
             .collect(),
         Command::Across(_) => {
