@@ -67,6 +67,20 @@ The transactions of 500 made 18 and 19 a second, and those of 1,000 made six, ag
 - **That it could turn firm in the middle of a pass, when its time ran short.** At 2,000 payments a second beside a job on all 1,000 accounts, a seventh to a third of payments failed. `SLOWLOG` showed waits of over a second for locks. A yielding lock that still queues has no one resolved, so the two were in deadlock. Now it turns firm only between passes, and none fails.
 - **That wide reads hurt only by their locks.** Four readers also took a router's whole thread, and tripled the median. They now share 50,000 keys a second while it serves payments.
 
+## On a slow machine, yielding starved readers
+
+An independent check ran an ordinary user's `MGET` of 426 keys, with three busy banks, beside 20 payers on a crowded machine. The earlier build answered 13 of 13 in 0.54 s. This design took 1.2 s, answered 2 of 4 beside three jobs, and 4 of 180 on disk under faults. There about 85% of the jobs' attempts were refused.
+
+We had counted passes and not their time, and the model's round trips are short. With slow ones a transaction could yield until 1.3 s were left, while all others stood in one line behind it, and were refused after 2.1 s. Ordinary reads stood in that line too. Now:
+
+- A read goes to the background only if its 16 tries took 250 ms at most, which measures the round trips that it would need.
+- It takes plain locks if its thread has had a job's command in the last 3.5 s, or it has not begun after 1.4 s. Payments then wait for it as they did before. With 0.7 s, a crowd of 24 readers in the model raised their p99 from 10 ms to 378.
+- Any transaction turns firm at the first pass after 250 ms.
+
+In three runs of that check beside jobs, the ordinary reader then had 3 of 6, 12 of 12 and 7 of 8 answered, and the jobs 5 of 18, 32 of 32 and 11 of 19. The earlier build ran after each, and in the first two had 10 of 10 and 8 of 9, and all jobs. The machine's load swung widely: payments' median was 825, 55 and 287 ms in the new build's runs. **So jobs are still often refused on a starved machine,** where they run one at a time. It was not run again under faults.
+
+The tables above are from before these changes, which were not measured one by one. Plain locks for all ordinary reads would be simpler, but would give up their gain on a quick cluster.
+
 ## What stands in the way
 
 - At 2,000 payments a second through one bank, beside a job on 500 of 600 accounts, p99 went from 5.6 to 14.8 ms. That is one run, of the build before the last.

@@ -471,6 +471,14 @@ impl Machine for Dispatcher {
                 );
                 self.background.submit_across(read, true);
             }
+            while let Some(read) = self.background.poll_pressed_read(&self.router, now) {
+                self.background.driver.timing.hand_over(
+                    read.tag,
+                    &mut self.transactions.timing,
+                    now.steady_ms,
+                );
+                self.transactions.submit_with_locks(&mut Steps(&mut self.router), now, vec![read]);
+            }
             if !self.background.is_idle() {
                 self.background.advance(&mut self.router, now);
             }

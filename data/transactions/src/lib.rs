@@ -556,9 +556,11 @@ impl Driver {
                 {
                     reading.begin()
                 } else if ranges.may_lock() {
-                    let Reading { client, command, is_wide, .. } = self.readings.remove(place);
+                    let Reading { client, command, is_wide, misses, .. } = self.readings.remove(place);
                     self.counters.locked_reads += 1;
-                    if is_wide && !self.is_background {
+                    let is_quick =
+                        misses >= READ_TRIES && now.steady_ms <= client.submitted_ms() + QUICK_TRIES_MS;
+                    if is_wide && is_quick && !self.is_background {
                         let Client { tag, is_batch, patience_ms, .. } = client;
                         let since_ms = client.submitted_ms();
                         return self.wide_reads.push_back(Submitted {

@@ -74,8 +74,10 @@ pub const SMALL_COMMAND_BYTES: usize = 64 << 10;
 /// A read that has found its keys changed this many times takes locks, or sooner if its tries are slow. Two of its tags are then
 /// busy at once. A reader's key cannot lock, and has as many tries again after each review.
 pub const READ_TRIES: u32 = 16;
-/// A read of this many tags takes its locks only in the background.
+/// A read of this many tags takes its locks in the background, if all its tries have taken no longer than this. That needs as many
+/// round trips again, which a slow cluster has no time for.
 pub const WIDE_READ_TAGS: usize = 16;
+pub const QUICK_TRIES_MS: Millis = 250;
 
 /// Finished transactions are gathered for two round trips within these bounds, so that a busy home logs one `Forget` for many. A
 /// snapshot waits for them, and leaders name those that grow old.

@@ -26,7 +26,8 @@ pub const FINISHING_MS: Millis = 250;
 /// A transaction stops yielding when it has less time than this left, which is enough for a pass and its commit.
 pub const FIRM_WITH_MS: Millis = 1_300;
 
-/// So it does after the most passes, or after a few if it still lacks more than a few locks.
+/// So it does once its passes have taken this long, after the most passes, or after a few if it still lacks more than a few locks.
+pub const YIELDING_MS: Millis = 250;
 pub const MOST_PASSES: u32 = 16;
 pub const FEW_PASSES: u32 = 3;
 pub const FEW_LOCKS: usize = 8;
@@ -44,6 +45,8 @@ pub const LONGEST_REST_MS: Millis = 350;
 pub const RUNNING_KEYS: usize = 64;
 /// One that has run for this long no longer counts. It may be waiting for a range that is down.
 pub const COUNTED_MS: Millis = 1_000;
+/// An ordinary user's read that has not begun when it has used this much of its time takes plain locks.
+pub const READ_WAITS_MS: Millis = 1_400;
 /// The most keys and bytes of the reads that take their locks together.
 pub const JOINED_KEYS: usize = 4_900;
 pub const JOINED_BYTES: usize = 1 << 20;

@@ -55,6 +55,7 @@ struct Tag {
 struct Gathering {
     tags: BTreeMap<Bytes, Tag>,
     deadline_ms: Millis,
+    began_ms: Millis,
     passes: u32,
     /// The tags that are asked for or being freed.
     awaited: usize,
@@ -207,6 +208,7 @@ impl Locks {
                 );
             } else if is_due {
                 let is_hopeless = gathering.passes >= MOST_PASSES
+                    || now.steady_ms >= gathering.began_ms + YIELDING_MS
                     || (gathering.passes >= FEW_PASSES && gathering.missing > FEW_LOCKS);
                 gathering.firm = gathering.firm.or((is_late || is_hopeless).then_some((date, now.steady_ms)));
                 gathering.pass(&mut self.trickle, router, now);
@@ -222,7 +224,8 @@ impl Locks {
         };
         match step.ask {
             Ask::Lock(lock) => {
-                let gathering = self.gatherings.entry(lock.name).or_default();
+                let new = || Gathering { began_ms: now.steady_ms, ..Gathering::default() };
+                let gathering = self.gatherings.entry(lock.name).or_insert_with(new);
                 self.owners.insert(number, (lock.name, step.tag.clone()));
                 (gathering.deadline_ms, gathering.missing) = (deadline_ms, gathering.missing + 1);
                 gathering.tags.insert(

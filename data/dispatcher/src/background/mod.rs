@@ -1,4 +1,4 @@
-//! Runs work so that it holds up no other: all of a background user's, and anyone's wide read that needs locks.
+//! Runs work so that it holds up no other: all of a background user's, and anyone's wide read that needs locks and has time to spare.
 //!
 //! It has a driver of its own, so no payment ever waits in a line behind it, or shares a window with it. Its requests
 //! [trickle] to the nodes, and its [locks] yield.
@@ -37,12 +37,14 @@ pub struct Background {
     /// Each with its keys, and until when it counts.
     running: Vec<(u64, usize, Millis)>,
     refused: VecDeque<u64>,
+    /// A background user's commands may be under way until then.
+    jobs_until_ms: Millis,
 }
 
 impl Background {
     pub fn new(id: u64) -> Self {
-        let (locks, waiting, running, refused) = Default::default();
-        Self { driver: Driver::for_background(id), locks, waiting, running, refused }
+        let (locks, waiting, running, refused, jobs_until_ms) = Default::default();
+        Self { driver: Driver::for_background(id), locks, waiting, running, refused, jobs_until_ms }
     }
 
     #[inline]
@@ -74,6 +76,7 @@ impl Background {
     ) {
         let (deadline_ms, due_ms) =
             (since_ms + router.patience_ms(), since_ms + crate::longest_wait_ms(router));
+        self.jobs_until_ms = self.jobs_until_ms.max(deadline_ms);
         self.locks.trickle.add(
             router,
             now,
@@ -83,7 +86,20 @@ impl Background {
     }
 
     pub fn submit_across(&mut self, submitted: Submitted, must_lock: bool) {
+        if !must_lock {
+            self.jobs_until_ms = self.jobs_until_ms.max(submitted.since_ms + submitted.patience_ms);
+        }
         self.waiting.push_back((submitted, must_lock));
+    }
+
+    /// An ordinary user's read that must not wait here: it would share a job's line and pace, or has waited enough.
+    pub fn poll_pressed_read(&mut self, router: &Router, now: Now) -> Option<Submitted> {
+        let is_pressed = |it: &Submitted| {
+            now.steady_ms < self.jobs_until_ms
+                || it.since_ms + it.patience_ms + READ_WAITS_MS <= now.steady_ms + router.patience_ms()
+        };
+        let at = self.waiting.iter().position(|(it, must_lock)| *must_lock && is_pressed(it))?;
+        self.waiting.remove(at).map(|(read, _)| read)
     }
 
     #[inline]

@@ -59,6 +59,8 @@ enum Job {
     Loads,
     /// As an ordinary user.
     Sums,
+    /// Every sixteenth command is such a sum, and the others are wide postings.
+    PostsAndSums,
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +68,7 @@ struct Figures {
     p99_ms: usize,
     jobs_done: usize,
     jobs_failed: usize,
+    sums_done: usize,
 }
 
 /// The first router makes a payment every four milliseconds. The job keeps `depth` commands under way.
@@ -92,7 +95,10 @@ fn run_beside(legs: usize, job: Option<(Job, usize, usize)>, seed: u64) -> Figur
                 Job::Loads => {
                     (BACKGROUND, Command::One(Op::Set { key: account(job_tag as usize), value: bytes("") }))
                 }
-                Job::Sums => (Terms::default(), all_accounts()),
+                Job::PostsAndSums if !u64::is_multiple_of(job_tag, 16) => {
+                    (BACKGROUND, posting(&sample(&mut random, ACCOUNTS, 100).into_vec()))
+                }
+                Job::Sums | Job::PostsAndSums => (Terms::default(), all_accounts()),
             };
             submit_on(&mut cluster, terms, (router, job_tag), command);
         }
@@ -127,6 +133,7 @@ fn run_beside(legs: usize, job: Option<(Job, usize, usize)>, seed: u64) -> Figur
                 }
                 assert_eq!(result.as_ref().ok().and_then(sum).unwrap_or(0), 0, "a read was torn");
                 under_way -= 1;
+                figures.sums_done += usize::from(result.as_ref().ok().and_then(sum).is_some());
                 *if result.is_ok() { &mut figures.jobs_done } else { &mut figures.jobs_failed } += 1;
             }
         }
@@ -182,6 +189,12 @@ fn payments_go_before_anyones_wide_reads_which_stay_atomic() {
 fn a_crowd_of_wide_reads_shares_its_locks_and_none_is_refused() {
     let crowd = run(Some((Job::Sums, 1, 24)), 2);
     assert!(crowd.jobs_done >= 48 && crowd.jobs_failed == 0, "{crowd:?}");
+}
+
+#[test]
+fn an_ordinary_users_wide_read_does_not_wait_behind_background_jobs() {
+    let beside = run(Some((Job::PostsAndSums, 1, 12)), 1);
+    assert!(beside.sums_done >= 2 && beside.jobs_done > beside.sums_done, "{beside:?}");
 }
 
 /// Every payment must still succeed.
