@@ -64,6 +64,14 @@ So the figure followed the present wait, and the node was called well for the fi
 
 The figure is now at least what both of the last two syncs took, which peers already went by. One slow sync still counts only while it lasts. We did not weigh the mean by time, since peers' limits rest on it too.
 
+## A logged read that no follower would confirm
+
+That failure hid one of seed 6, where all syncs take 400 ms. A leader logged a read, and a snapshot armed the nodes before the entry reached the followers. They got the same result, but rightly gave no confirmation for an unmarked read.
+The leader held the reply for 2.7 s. The router asked again after 1.8 s, and the second entry took 1.4 s, which was too late.
+
+A leader now hands a read back once a quorum has matched its entry, with every follower that it hears, and it still lacks confirmations. One liar cannot bring that about beside a sound follower. Our first form waited for silent followers too, and left out the reads that copies compare by digests. Seeds 13 and 18 of `outages` then showed the same fault. Seed 10 showed it for a write, which a follower had worked out in its replay, so writes are handed back too.
+Handing all logged reads back at the arming would be sooner, but would also repeat those that are about to be confirmed. That was not built.
+
 ## A freeze of the whole cluster
 
 After every process had stood still for 5 s, all 64 writes that already lay in a router's sockets were refused, and none of 64 that came 0.2 s later. The router cannot date that input. Its client may have sent it 5 s ago, and be about to send it again. So this is [the guard against resent writes](timers-of-clients.md), and stays.

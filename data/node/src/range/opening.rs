@@ -20,7 +20,7 @@ use countersign_types::moment::{Digest, Proof};
 use countersign_types::snapshot::{MAX_OPEN, SnapshotId};
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Cursor, Job, Meaning, Summary};
-use countersign_types::{Millis, RangeId, RulesVersion, Span};
+use countersign_types::{Millis, ProcessId, RangeId, RulesVersion, Span};
 
 use super::ahead::{Ahead, Newest};
 use super::call::Call;
@@ -110,6 +110,13 @@ impl State {
     /// For the read that is logged at `index`.
     pub fn may_confirm(&self, (read, challenge): (&Command, u64), index: Index, env: &Env) -> bool {
         matches!(read, Command::At(_)) || self.is_in_order(challenge, || index, env)
+    }
+
+    /// For an entry that lacks confirmations, as when followers were armed or restarted while it was on its way: whether no more will
+    /// come, since a quorum has got its result, with every voter that is heard. Its router must then ask again.
+    pub fn is_declined(&self, has_matched: impl Fn(ProcessId) -> bool, env: &Env) -> bool {
+        self.latest().is_quorum(&has_matched)
+            && self.latest().voters.iter().all(|it| has_matched(it.node) || !env.hears(it.node))
     }
 
     /// Each that may turn out to be the last, newest first. An election can drop any entry that is not applied.

@@ -35,7 +35,7 @@ impl Scrubbing<'_> {
         let is_from_leader = copy.leader(env) == Some(from);
         match (body, leader) {
             (Body::Digest(digest), Some(leader)) => {
-                leader.results.handle_digest(copy, from.node, *digest, turn.out)
+                leader.results.handle_digest(copy, from.node, *digest, turn.env, turn.out)
             }
             (Body::Listing(listing), Some(leader)) => {
                 comparison.handle_listing((copy, &mut leader.disputes), (from, *listing), env, turn.out)

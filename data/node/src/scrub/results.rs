@@ -83,14 +83,21 @@ impl Results {
         }
     }
 
-    pub fn handle_digest(&mut self, copy: &State, from: ProcessId, digest: Digest, out: &mut Actions) {
+    pub fn handle_digest(
+        &mut self,
+        copy: &State,
+        from: ProcessId,
+        digest: Digest,
+        env: &Env,
+        out: &mut Actions,
+    ) {
         let is_new = |it: &&mut Query| it.index == digest.index && it.digests.iter().all(|it| it.0 != from);
         let Some(query) = self.0.iter_mut().find(is_new) else { return };
         if query.digests.iter().any(|(_, other)| other.hash != digest.hash) {
             check::differ(copy, &query.subject, out);
         }
         query.digests.push((from, digest));
-        query.answer(copy, out);
+        query.answer(copy, env, out);
     }
 
     pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
@@ -98,7 +105,7 @@ impl Results {
             query.end(Outcome::Interrupted, out);
         }
         // A learner may have become a voter meanwhile.
-        self.0.iter_mut().for_each(|query| query.answer(copy, out));
+        self.0.iter_mut().for_each(|query| query.answer(copy, env, out));
         if !self.0.is_empty() {
             out.need(Duty::TickLater);
         }
@@ -110,19 +117,23 @@ impl Results {
 }
 
 impl Query {
-    fn answer(&mut self, copy: &State, out: &mut Actions) {
+    fn answer(&mut self, copy: &State, env: &Env, out: &mut Actions) {
         let Some(Asked { reply: Some((_, hash, _)), passed_over, .. }) = self.asked else { return };
         let me = copy.raft.me().node;
         let backers = self
             .digests
             .iter()
             .filter(|(node, it)| it.hash == hash && *node != me && Some(*node) != passed_over);
+        let has_matched = |node| node == me || backers.clone().any(|(from, _)| *from == node);
+        let is_declined = copy.is_declined(has_matched, env);
         let confirmations: Confirmations =
             backers.filter_map(|(node, it)| Some((*node, it.confirmation?))).collect();
         if copy.latest().is_quorum(|node| node == me || confirmations.iter().any(|(from, _)| *from == node))
             && let Some(Asked { to, number, reply: Some((reply, ..)), .. }) = self.asked.take()
         {
             out.push(Action::Respond(to, number, Outcome::Done(reply, confirmations)));
+        } else if is_declined {
+            self.end(Outcome::Interrupted, out);
         }
     }
 

@@ -167,10 +167,9 @@ fn a_range_goes_on_once_its_emptied_liar_is_revoked() {
 }
 
 /// The restarted node confirms nothing until approvers miss the newcomer too. It works the read out before then, on two other
-/// voters' word, and drops its confirmation. So the read waits until its router sends it again.
+/// voters' word, and drops its confirmation. So its leader must hand the read back.
 #[test]
-#[should_panic(expected = "a read is late")]
-fn known_issue_a_long_read_waits_no_longer_than_its_range_when_a_voter_restarts_beside_a_failed_newcomer() {
+fn a_long_read_waits_no_longer_than_its_range_when_a_voter_restarts_beside_a_failed_newcomer() {
     let value = "v".repeat(300 << 10);
     let answered_ms = |sent_ms| {
         let mut cluster = Cluster::new(4, 1);
