@@ -117,6 +117,14 @@ impl Leadership {
         let (shape, handicap) = (copy.latest(), |node| Handicap::of(node, copy, env));
         let is_unwanted = |node| !env.hears(node) || is_unfit(node);
         let mut fit: SmallVec<[_; 6]> = shape.succession().filter(|&node| !is_unwanted(node)).collect();
+        // A voter that misses a third one, which this leader hears, may be held up by it and hand the range back. A leader
+        // that is merely slow does better.
+        let Handicap { disk_full, routers_cut_off, on_probation, .. } = handicap(env.me);
+        if on_probation && !disk_full && routers_cut_off == 0 && !is_unwanted(env.me) {
+            let is_heard = |&node: &ProcessId| node != env.me && shape.has_voter(node) && env.hears(node);
+            let misses_one = |node| env.isolation(node).is_some_and(|it| it.nodes.iter().any(is_heard));
+            fit.retain(|node| *node == env.me || !misses_one(*node));
+        }
         fit.sort_by_key(|&node| handicap(node));
         let best = fit.first().copied().filter(|&node| node != env.me)?;
         // A voter that is cut off from all the others is missed by one of them first, so only a lasting cut counts.
