@@ -275,7 +275,7 @@
 
 ## Measurements
 
-- [1,000 nodes in cells](measurements/1000-nodes-in-cells.md). Not run yet.
+- [1,000 nodes in cells](measurements/1000-nodes-in-cells.md). With one thread in each router, they serve 3 million operations a second at the CPU of 450 nodes, and peak at 3.6. **With the default threads they collapse to 1 million.** A rack's loss failed 20,923 requests, and a snapshot took 96 s.
 - [1,000 nodes and a million ranges](measurements/1000-nodes.md). The cluster started, repaired a lost rack, and lost no write. It missed every target: about one request in 1,000 failed at a twelfth of the intended load, and no snapshot was made.
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
 - [450 nodes, forwarded](measurements/450-nodes-forwarded.md). Forwarders and a router's threads halved a single request's median. **The peak, the CPU and a rack's loss got worse.**
@@ -289,6 +289,7 @@
 - [Checking gathered payments under faults](measurements/checking-gathered-payments.md). Eleven runs of `0dae5f2e`, with 171,561 payments, 272 faults and six drills, showed no loss, wrong answer or crash. The machine was so crowded that they say little about service. An `MGET` of 400 busy accounts nearly always ran out of time.
 - [Trying to break one history](measurements/checking-one-history.md). Someone who did not write the protocol read it, staged what looked weak, and recorded clients under faults. Six faults were found, two of which lose writes, and none of them by the recorded runs.
 - [Checking time without service](measurements/checking-service.md). Trials of second losses, restarts and restores, judged from clients' records.
+- [Checking snapshots, affidavits and batches](measurements/checking-snapshots-and-batches.md). Two readings, a record under faults and an outsider's upgrade. They found a lost write, a deleted key that came back, and starved reads. None had been released.
 - [Checking the aged store, expiry by cut-off, and streamed images](measurements/checking-the-aged-store.md). Reading found no lost data and no id that ends early. It found one way for honest copies to differ: a split during an unfinished restore. Nothing was run.
 - [Checking the changed tests of format 7](measurements/checking-the-changed-tests-of-format-7.md). A model that wrote none of the changes read them and ran nothing: most are as strict or stricter, but one workload now avoids a real bug, and several checks allow more.
 - [Checking the feed, restores to a moment and the standby](measurements/checking-the-feed.md). Under faults, the feed, restores and promoted standbys matched what clients were told. Reading the code found a promotion that tears transactions, one that damage blocks, and a leak of `ONCE` ids.
