@@ -122,7 +122,8 @@ def open_dispute(c: Cluster, key: str, altered: str, down: str) -> None:
     coordinators = c.named(role="coordinator")
     c.stop([*coordinators, down])
     time.sleep(1.5)
-    for _ in range(8):  # The change must hit the value before a checkpoint has saved it.
+    # The change must hit the value before a checkpoint has saved it, which about one in three does.
+    for _ in range(40):
         fill(conn, [(key, "EUR-0001000")])
         time.sleep(0.1)
         flip(c.processes[altered]["pid"], b"EUR-0001000", b"EUR-0009000")
