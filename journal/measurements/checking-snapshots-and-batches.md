@@ -35,6 +35,6 @@ A reader went through those that had changed by the end of the main work. It put
 - The mode `slow` counts requests in flight at a rack's loss as beside that loss.
 - Two known issues of repair were aimed anew, and no one traced why they had moved.
 
-**Four later changes had no reader.** The test of an S3 outage has values that do not compress. The drill `denied-write` tries again if the elected copy had caught up. The test of snapshots amid killed routers now bounds and drops those that they leave: amid payments, 20 of 24 interrupted ones stayed open. And a known issue of long reads now has to pass.
+**Five later changes had no reader.** The test of an S3 outage has values that do not compress. The drill `denied-write` tries again if the elected copy had caught up. The test of snapshots amid killed routers now bounds and drops those that they leave: amid payments, 20 of 24 interrupted ones stayed open. A known issue of long reads now has to pass. And the scripts' set-up of a dispute has 40 tries in place of 8: in 24 runs each try hit about one time in three, so 8 missed in about 3% of runs, as `dispute-without-versions` did once.
 
-**Unexplained,** each once at a load average over 75: a rolling restart failed two requests, honest nodes left out a flooded one, and `dispute-without-versions` failed its set-up.
+**Unexplained,** each once at a load average of 150 or more: a rolling restart failed two requests, and honest nodes left out a flooded one.

@@ -162,7 +162,8 @@ impl Process {
                     break [a, b, c];
                 }
             };
-            let router = if self.phase.route == "forward" { self.me - place % cells + cell } else { self.me };
+            let forwarder = self.nodes + (place - place % cells + cell) % (self.all.len() - self.nodes);
+            let router = if self.phase.route == "forward" { forwarder } else { self.me };
             let op =
                 Op { phase: self.phase.number, number: self.phase.started, origin: self.me, router, copies };
             let kind = if self.random.below(5) == 0 { PASS_WRITE } else { PASS_READ };
