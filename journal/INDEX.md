@@ -323,7 +323,7 @@
 - [Reading the newest code, and staging what it suggested](measurements/reading-the-newest-code.md). No acknowledged write was lost and no value was wrong in 97,752 payments and 302 snapshots under 52 faults. A payment could get another client's `TAGFULL`, which is fixed. A resent `SNAPSHOT CREATE` leaves a snapshot open.
 - [What reads cost after reads across tags were rebuilt](measurements/reads-again.md). Payments are level with `5afc9e75` again. Mixed traffic is still a third below it, and the target of twice is missed by far.
 - [Routers that start under load](measurements/routers-that-start-under-load.md). No request failed in 16 starts on one machine. The failures at 450 nodes came while warm routers failed requests too, so they show no fault of a start.
-- [A rack's loss with real bytes](measurements/runs-with-real-bytes.md). Not run yet.
+- [A rack's loss with real bytes](measurements/runs-with-real-bytes.md). A cell of 15 replaced a node's 15 GB within 27 s of its death, and later within 21, with no failed request. At that pace a rack of 4 TB would take five to six minutes, so **the aim of 100 s is missed.**
 - [What broke at scale](measurements/scale.md). What broke with hundreds of nodes.
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)
