@@ -8,7 +8,7 @@ Each checker was a model that had written none of what it checked.
 
 | Found by | Fault | What was done |
 |---|---|---|
-| Reading | A voter's affidavit left before its term was synced. With a liar and two restarts, an answered write was dropped | Fixed, with two scripts that failed. No one else has read the fix |
+| Reading | A voter's affidavit left before its term was synced. With a liar and two restarts, an answered write was dropped | Fixed, with two scripts that failed. A second reader found nothing |
 | Reading | A checkpoint dropped a deletion that followed a batch in a cleared span, so the key came back | Fixed, with a test that failed |
 | The record | An ordinary user's wide `MGET` starved behind background jobs: 4 of 180 were answered under faults | [Fixed in part](../decisions/payments-before-batch-jobs.md) |
 | The record | Two pipelines of snapshot reads took 4.5 s with a majority down, and two jobs 4.1 s, where the promise is 4 | Not traced |
@@ -35,6 +35,7 @@ A reader went through those that had changed by the end of the main work. It put
 - The mode `slow` counts requests in flight at a rack's loss as beside that loss.
 - Two known issues of repair were aimed anew, and no one traced why they had moved.
 
-**Five later changes had no reader.** The test of an S3 outage has values that do not compress. The drill `denied-write` tries again if the elected copy had caught up. The test of snapshots amid killed routers now bounds and drops those that they leave: amid payments, 20 of 24 interrupted ones stayed open. A known issue of long reads now has to pass. And the scripts' set-up of a dispute has 40 tries in place of 8: in 24 runs each try hit about one time in three, so 8 missed in about 3% of runs, as `dispute-without-versions` did once.
+**Five later changes had a second reader.** The test of an S3 outage has values that do not compress. The drill `denied-write` tries again if the elected copy had caught up. The test of snapshots amid killed routers now bounds and drops those that they leave: amid payments, 20 of 24 interrupted ones stayed open. A known issue of long reads now has to pass. And the scripts' set-up of a dispute has 40 tries in place of 8: in 24 runs each try hit about one time in three, so 8 missed in about 3% of runs, as `dispute-without-versions` did once.
+That reader found two looser. The set-up now fails if a client ever gets the altered value. The test of snapshots still does not count partial ones that it drops. It found no loss in the last three fixes of the product, and suspects that handing requests back can log retries much faster.
 
 **Unexplained,** each once at a load average of 150 or more: a rolling restart failed two requests, and honest nodes left out a flooded one.

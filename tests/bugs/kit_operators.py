@@ -117,6 +117,12 @@ def flip(pid: int, old: bytes, new: bytes) -> int:
 def open_dispute(c: Cluster, key: str, altered: str, down: str) -> None:
     """Writes EUR-0001000, stops one voter, and turns the value into EUR-0009000 in another's memory."""
     conn, reader = c.conn(), ["--key", c.dir / "keys/backup.key"]
+
+    def is_disputed() -> bool:
+        reply = conn("GET", key)
+        assert reply != b"EUR-0009000", "a client got the altered value"
+        return str(reply).startswith("DISPUTED")
+
     time.sleep(2)
     # A repair that came before the dispute would bring a third copy, which outvotes the altered one.
     coordinators = c.named(role="coordinator")
@@ -127,10 +133,10 @@ def open_dispute(c: Cluster, key: str, altered: str, down: str) -> None:
         fill(conn, [(key, "EUR-0001000")])
         time.sleep(0.1)
         flip(c.processes[altered]["pid"], b"EUR-0001000", b"EUR-0009000")
-        if any(str(conn("GET", key)).startswith("DISPUTED") for _ in range(2)):
+        if any(is_disputed() for _ in range(2)):
             break
     until(
-        lambda: str(conn("GET", key)).startswith("DISPUTED") and c.ask("disputes", *reader)["disputes"],
+        lambda: is_disputed() and c.ask("disputes", *reader)["disputes"],
         30,
         "the dispute",
     )
