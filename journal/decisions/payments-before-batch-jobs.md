@@ -1,6 +1,6 @@
 # Payments before batch jobs
 
-> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Payments' p99 beside a job is now 1.3 to 2.9 times the usual, where it was up to forty. **The target was two.**
+> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Beside wide reads, loads and postings, payments' p99 now less than doubles. **Beside wide transactions it was 2.3 to 2.6 s in half of the runs, which is worse than with no mark.**
 
 ## The problem
 
@@ -88,3 +88,16 @@ The tables above are from before these changes, which were not measured one by o
 - Threads and routers rest apart, so a job that is spread over many does that much more harm.
 - A firm transaction holds payments up for as long as its missing locks take, and then rests for 350 ms at most.
 - A job does not know which account is the payments' bank, so it locks that too.
+
+## On a quiet machine
+
+The figures above for the finished design were of one run each. These are of `scripts/batch-jobs` with its defaults, on a disk. The two builds took turns, but for the first run of the later one. Alone, payments' p99 was 7.7 ms.
+
+| Payments' p99, ms | `12165b75` | `381a2d2d` | The same, with the user not marked |
+|---|---|---|---|
+| Transactions of 500 accounts, on the same router | **2,316;** 12; **2,521** | 21; **2,307;** 356; 112 | 316; 326 |
+| On another router | 133; 173; 71 | **2,382; 2,582;** 154; **2,558** | 261; 210 |
+| Wide reads, on the same router; on another | | 13; 13 | 14, twice |
+| A bulk load; postings | | 11; 11 | |
+
+No payment failed. In each bold run some of the job's transactions were refused, so we suspect that a job and payments wait for each other until the job's time is up. **That is not traced.** The median stays near 5 ms, where an unmarked job takes it to 38 to 64.
