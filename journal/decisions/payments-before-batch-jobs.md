@@ -1,6 +1,6 @@
 # Payments before batch jobs
 
-> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Beside wide reads, loads and postings, payments' p99 now less than doubles. **Beside wide transactions it was 2.3 to 2.6 s in half of the runs, which is worse than with no mark.**
+> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Beside wide reads, loads and postings, payments' p99 now less than doubles. **Beside wide transactions it was 2.3 to 2.6 s in 6 of 14 runs, which is worse than with no mark.**
 
 ## The problem
 
