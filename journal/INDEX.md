@@ -328,6 +328,7 @@
 - [A second attacker, written from the documents alone](measurements/second-attacker.md). Test the defences with an attacker written from the documents alone, which must first beat 0.3.0.
 - [New seeds after a laggard stopped applying entries on trust](measurements/seeds-after-nothing-on-trust.md)
 - [New seeds with payments](measurements/seeds-with-payments.md). 2,110 new seeds of a planned 20,000. None lost a write or gave a wrong answer, and two took a needless image.
+- [Seen once, and not traced](measurements/seen-once.md). Single runs that went wrong, which no test repeats. None lost a write or gave a wrong answer.
 - [Each change to the write path, by itself](measurements/switches-drawn-by-the-clock.md). Separate runs differ by 20%, which hid every change. Switches that flip every 50 ms inside one run show them to within a few percent.
 - [The targets since `5afc9e75`](measurements/targets-after-format-5.md). The features were built. Nearly every target for speed and scale was missed, and mixed traffic is slower than in `5afc9e75`.
 - [Tests made strict again](measurements/tests-made-strict-again.md). Some tests were loosened when cells, streams and deposits came. With their old demands back, five fail, and are kept as known issues.

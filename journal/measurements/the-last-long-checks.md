@@ -28,4 +28,4 @@ Five reported their bug, each by a refusal or a time-out. They were run again un
 | `many-holds-break-maps` | No approver answered the 40th hold in time. The old bug came at the 120th and broke `draft`, which worked here | Twice ended before its verdict. Then held, in 283 s, beside the two longest |
 | `slow-nodes-stop-snapshots` | 1 of 3 snapshots was refused, with round trips of 500 ms, at a load of 500 | Held 1 of 1, as the load fell to 110 |
 
-The first four failed within 45 s of each other, on the shared disk, so a stall of that disk is the likely cause. The fifth ran in memory, so the disk does not explain it. It is in [the known issues](../../README.md#backups-and-snapshots).
+The first four failed within 45 s of each other, on the shared disk, so a stall of that disk is the likely cause. The fifth ran in memory, so the disk does not explain it. It is in [the known issues](../../docs/known-issues.md#backups-and-snapshots).

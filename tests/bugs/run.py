@@ -67,8 +67,8 @@ def flaws(scripts: set[str]) -> Iterator[str]:
         elif counts[name] != 1:
             yield f"{name} must be in exactly one of {', '.join(LISTS)}"
     for name in sorted(OPEN):
-        if f"`{name}`" not in (ROOT / "README.md").read_text():
-            yield f"{name} is open, but is not among the README's known issues"
+        if f"`{name}`" not in (ROOT / "docs" / "known-issues.md").read_text():
+            yield f"{name} is open, but is not in docs/known-issues.md"
     for name, file, test in LISTS["guards.txt"]:
         source = (ROOT / file).read_text() if (ROOT / file).exists() else ""
         found = re.search(rf"((?:#\[.*\n *)+)(?:async )?fn {test}\(", source)

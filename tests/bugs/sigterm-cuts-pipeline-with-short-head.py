@@ -1,7 +1,7 @@
 """A stopping router takes the first piece of a long pipeline for all of it, so redis-py debits twice.
 
 Promise: on SIGTERM a router reads a pipeline of redis-py to its end. For one of 1 KiB or more, only a pause of about 3 s between
-two commands counts as its end (docs/use/clients.md, and the README's known issues).
+two commands counts as its end (docs/use/clients.md).
 Trigger: redis-py, at its defaults, pipelines a debit and then an MSET of 12 kB. It writes all that comes before a command of
 over 6,000 bytes by itself, so the debit leaves alone. The rest is 0.8 s late, as after two lost packets. The router gets SIGTERM.
 Expected: one debit.

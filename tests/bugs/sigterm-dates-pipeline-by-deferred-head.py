@@ -1,7 +1,7 @@
 """A stopping router closes a connection 1.3 s into a pause of its pipeline, so redis-py debits twice.
 
 Promise: on SIGTERM a router reads a pipeline of redis-py to its end. For one of 1 KiB or more, only a pause of about 3 s between
-two commands counts as its end (docs/use/clients.md, and the README's known issues).
+two commands counts as its end (docs/use/clients.md).
 Trigger: a connection has written just before the stop, and then begins a pipeline of a debit and two SETs of 7 kB. redis-py writes
 those as three pieces. The second is 2 s late, and the third 1.8 s more.
 Expected: one debit.

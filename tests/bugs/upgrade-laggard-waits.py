@@ -1,7 +1,7 @@
 """After a clean upgrade from 0.3.0, two cleanly stopped nodes do not serve while the third stays down.
 
 Promise: docs/operate/outages.md: after a clean stop, a range serves "within 2 s of the start" although a voter is down. The
-README's known issues name only a crash of 0.2.0 under load.
+known issues name only a crash of 0.2.0 under load.
 Trigger: the changelog's steps. Clients have stopped. The nodes get SIGTERM one after another, two seconds apart, as
 from a loop over hosts, and then the rest. After the upgrade, the last node does not start.
 Expected: the other two serve, as they do when 0.3.0 or this release is restarted in the same way.
