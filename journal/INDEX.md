@@ -24,6 +24,7 @@
 - [Injecting faults into real processes](decisions/injecting-faults.md). A preloaded library, which needs no privileges.
 - [A model check that keeps the accounts](decisions/model-with-accounts.md). Raft's exhaustive model forgets what guards against a liar. A second, small one runs three whole copies through every order of a few writes and faults.
 - [What the model of one history found](decisions/modelling-one-history.md). An exhaustive search beside a liar, through moves and splits. It found why honest copies could stall, and four ways to fork with one failure.
+- [More fine points that the manual leaves out](decisions/more-fine-points.md). The second cut of the manual: what it removed, the words that had several meanings, and the details that it no longer states.
 - [Checking one order for all tags](decisions/one-order-for-all-tags.md). The simulator looks for a cycle, and the judge of real processes for an order.
 - [RESP in the simulator](decisions/resp-in-the-simulator.md). `--mode resp` sends pipelines to the real sessions while the cluster fails. 540 seeds found no wrong answer.
 - [A second adversary](decisions/second-adversary.md). Attacks that were written without sight of the drills.

@@ -71,6 +71,6 @@ cargo test --release -p countersign-faults --test faults no_leader_makes -- --ig
 We had counted an entry as lying in memory twice, and forgotten that a checkpoint saves every unapplied one. For the two turns that were left, a message now brings one large
 entry at most, and a turn answers 4 MiB of requests for the log. One run since, on a busy 32-vCPU machine, had no long turn and at most 96 MiB.
 
-[The bounds](../../docs/internals/processes.md#short-turns) must never stop an honest range. Notes wait and are not dropped, since a repair sends thousands that each cost a signature. The
+[The bounds](../../docs/internals/processes.md#short-iterations) must never stop an honest range. Notes wait and are not dropped, since a repair sends thousands that each cost a signature. The
 share of memory is for each leader and not for the node, or one liar could fill it for all. And a little is taken beyond it, because a new leader can commit nothing until its
 followers hold its opening entry, which may lie behind the largest write.

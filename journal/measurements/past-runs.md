@@ -170,7 +170,7 @@ on a 32-core AMD EPYC virtual machine with about half its cores already busy:
 These figures, and those of the next two sections, are from the model of placement, on one thread of a busy 32-core AMD EPYC virtual machine.
 
 ```
-cargo run --release -p countersign-model -- funnel --seeds 10 --plot docs/trust/funnel.svg    # 3.5 CPU-hours
+cargo run --release -p countersign-model -- funnel --seeds 10 --plot journal/measurements/funnel.svg    # 3.5 CPU-hours
 ```
 
 The cluster starts with 450 nodes in 30 racks and 180,000 ranges, and runs for 30 days. A node fails every
@@ -180,7 +180,7 @@ the copies that they do not want, and come back empty so that moves toward them 
 
 **It gains at most 1.41 times chance's majorities with the coordinators alone, and 1.72 if its nodes also lie inside ranges.** The target was 2, and then toward 1.25.
 
-![Majorities on the attacker's nodes over 30 days, in the first seed](../../docs/trust/funnel.svg)
+![Majorities on the attacker's nodes over 30 days, in the first seed](funnel.svg)
 
 Counts are the mean, over ten seeds, of the ranges with at least one, two and three copies on the set. The pieces of a split range count by
 the part of its keys that they hold. *Share* is the most that the set ever had of its fair share. A report is given as the seeds in which it came, and the last day.
