@@ -281,6 +281,7 @@
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
 - [450 nodes, forwarded](measurements/450-nodes-forwarded.md). Forwarders and a router's threads halved a single request's median. **The peak, the CPU and a rack's loss got worse.**
 - [450 nodes in cells](measurements/450-nodes-in-cells.md). Cells tripled the peak, and a rack's loss failed 738 requests and was repaired in 22 s. The routers' links now set the latency.
+- [A clearing day](measurements/a-clearing-day.md). Not yet run: the questions come first.
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.

@@ -23,13 +23,14 @@ from collections import Counter, defaultdict
 from datetime import datetime
 from pathlib import Path
 
-from machine import Machine, in_thread, output, sleep_until
+from duties import Duties
+from machine import in_thread, output, sleep_until
 from record import read
 
 SKELETON_PORT = 6600
 
 
-class Steps(Machine):
+class Steps(Duties):
     def begin(self) -> None:
         """Starts the recorders, and times a fixed piece of work."""
         recorder = (sys.executable, self.kit / "record.py")
@@ -188,7 +189,14 @@ class Steps(Machine):
                 sleep_until(asked + 2)
 
         def read_back(verb: str, *flags: object) -> list[str]:
-            words = (self.kit / "read_back.py", verb, self.data / "acknowledged", "--dir", self.data, *flags)
+            words = (
+                self.kit / "read_back.py",
+                verb,
+                self.data / f"acknowledged{rack}",
+                "--dir",
+                self.data,
+                *flags,
+            )
             return output(sys.executable, *words, timeout=length + 30)[0].splitlines()[-5:]
 
         threads = [in_thread(confirm), in_thread(self.count_links, name, start, start + 5)]
@@ -196,30 +204,19 @@ class Steps(Machine):
             threads.append(in_thread(watch))
         if self.is_router:
             write = ("write", "--rate", 100, "--seconds", length)
-            threads.append(in_thread(lambda: self.note("written", lines=read_back(*write))))
+            threads.append(in_thread(lambda: self.note("written", name=name, lines=read_back(*write))))
         counts = self.load(name, rate, start, length)
         sleep_until(start + length)
         for thread in threads:
             thread.join(60)
         self.report(name, length, counts, 60)
         lines = read_back("read") if self.is_router else ["{}"]
-        self.note("read", lines=lines)
+        self.note("read", name=name, lines=lines)
         if self.is_last:
-            self._audit()
+            self._audit(name, start)
         return self.say(
             "read back", dict(self.meet(60, json.loads(lines[-1]) if lines else {"unread": 1})[1])
         )
-
-    def snapshots(self, count: str, rest: str = "4") -> None:
-        """COUNT[:REST]. Times so many snapshots beside the next steps, each between two rests."""
-
-        def make() -> None:
-            words = (self.kit / "snapshot_pause.py", "make", "--dir", self.data, "--count", count)
-            for line in output(sys.executable, *words, "--rest", rest, timeout=180)[0].splitlines():
-                self.note("snapshot", **json.loads(line))
-
-        if self.me == self.it.router_machines[0]:
-            in_thread(make)
 
     def down(self) -> None:
         """Ends the product, and keeps the gist of its logs and profiles."""
@@ -261,21 +258,25 @@ class Steps(Machine):
     def _open_window(self, what: str, seconds: str, **more: object) -> tuple[str, int, int]:
         name = f"{self.label}.{self.step} {self.state['build']} x{self.state['threads']} {what}"
         start = math.ceil(self.meet()[0] + 3)
-        self.note("window", name=name, start=start, seconds=int(seconds), **more)
+        if self.is_last:
+            self.note("window", name=name, start=start, seconds=int(seconds), away=list(self.absent), **more)
         return name, start, int(seconds)
 
-    def _audit(self) -> None:
+    def _audit(self, name: str, start: int) -> None:
         listed = output(self.program, "audit", "--dir", self.bed, "--list", "--json", timeout=40)[0]
         with contextlib.suppress(ValueError):
             audit = json.loads(listed)
-            events = Counter((each["time_ms"], each["action"], each["outcome"]) for each in audit["records"])
-            last = [each["nodes"] for each in audit["records"] if each["action"] == "moved"][-30:]
-            self.note("audit", violations=audit["violations"], events=list(events.items()), last=last)
+            records = [each for each in audit["records"] if each["time_ms"] > start * 1000]
+            events = Counter((each["time_ms"], each["action"], each["outcome"]) for each in records)
+            last = [each["nodes"] for each in records if each["action"] == "moved"][-30:]
+            self.note(
+                "audit", name=name, violations=audit["violations"], events=list(events.items()), last=last
+            )
         self.note("health", text=output(self.program, "health", "--dir", self.bed)[0][:3000])
 
 
 def main() -> None:
-    steps = {name: method for name, method in vars(Steps).items() if not name.startswith("_")}
+    steps = {name: it for name, it in (vars(Steps) | vars(Duties)).items() if not name.startswith("_")}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(f"{name}: {method.__doc__}" for name, method in steps.items()),

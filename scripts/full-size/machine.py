@@ -27,7 +27,7 @@ INFO = re.compile(
     re.MULTILINE,
 )
 WAITS, FIELD = re.compile(r"^(waits_ms_\w+):(.*)", re.MULTILINE), re.compile(r"(\w+)=([\d.]+)")
-STATUS = ("ranges", "under_replicated", "without_majority", "moves_open", "moves_done")
+STATUS = ("ranges", "under_replicated", "without_majority", "moves_open", "moves_done", "feed_lag_ms")
 
 
 def sleep_until(when: float) -> None:
@@ -88,6 +88,8 @@ class Machine:
 
     def meet(self, patience: float = 15, counts: Mapping[str, int] = {}) -> tuple[float, Counter[str]]:
         """Returns one time for all machines, and the sums of their counts."""
+        if self.me in self.absent:
+            return time.time(), Counter()
         self.meetings += 1
         ask = {
             "name": f"{self.label}/{self.step}/{self.meetings}",
@@ -253,7 +255,9 @@ class Machine:
             rate, _, transfers = rate.partition("+")
             accounts = ("--keys", self.it.accounts)
             if transfers:
-                flags = ("--workload=transfers", "--reads=0", "--one-by-one", "--connections=1000")
+                # Each waits for its answer, and there are enough for answers that take a second.
+                payers = max(1000, int(float(transfers) * 1000) // self.it.routers)
+                flags = ("--workload=transfers", "--reads=0", "--one-by-one", f"--connections={payers}")
                 beside.append(in_thread(generate, "transfers", *flags, *accounts, *pace(transfers)))
             keys = ("--workload", workload, *accounts) if workload else plain
             generate("load", *keys, *pace(rate), "--connections", os.environ.get("CONNECTIONS", 1000))

@@ -52,6 +52,7 @@ def main() -> None:
     parser.add_argument("prefix")
     parser.add_argument("builds", nargs="+", metavar="NAME=PROGRAM", help="the first also makes every load")
     parser.add_argument("--skeleton", type=Path, help="the program of that name, built")
+    parser.add_argument("--drill", type=Path, help="the program countersign-drill")
     parser.add_argument("--testbed", action="append", default=[], metavar="FLAG", help="for that command")
     sizes = {name: value for name, value in asdict(Layout("")).items() if name != "prefix"}
     for name, value in sizes.items():
@@ -63,8 +64,9 @@ def main() -> None:
     (kit / "layout.json").write_text(json.dumps(asdict(layout)))
     for script in (*HERE.glob("*.py"), HERE.parent / "read_back.py", HERE.parent / "snapshot_pause.py"):
         shutil.copy(script, kit)
-    if options.skeleton:
-        shutil.copy(options.skeleton, kit / "skeleton")
+    for name in ("skeleton", "drill"):
+        if program := getattr(options, name):
+            shutil.copy(program, kit / name)
     for name, program in (build.split("=", 1) for build in options.builds):
         (kit / name).mkdir()
         shutil.copy(program, kit / name / "countersign")

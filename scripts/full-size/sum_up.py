@@ -68,16 +68,16 @@ class Loss:
     """One rack's loss. Times are seconds from the cut."""
 
     def __init__(self, run: Records, window: Json) -> None:
-        self.run, self.name, self.label, self.lost = run, window["name"], window["label"], window["lost"]
+        self.run, self.name, self.lost = run, window["name"], window["lost"]
         self.start, self.end = window["start"], window["start"] + window["seconds"]
         self.hosts = run.hosts(window["build"])
-        self.nodes = [machine for machine in run.it.node_machines if machine not in self.lost]
+        self.nodes = sorted({*run.it.node_machines} - {*self.lost, *window["away"]})
         heard = [run.samples("network", m, (self.start, self.end - 1))[-1]["heard"] for m in self.lost]
         self.cut: float = min(heard)
-        kept_at = min(each["t"] for each in run.all["log"] if each["t"] > self.start)
-        logs = (each for each in run.all["log"] if kept_at <= each["t"] < kept_at + 30)
-        self.logs = [each for each in logs if each["m"] in self.nodes]
-        self.audit = next(each for each in run.all["audit"] if each["label"] == self.label)
+        later = (each for each in run.all["log"] if each["t"] > self.start and each["m"] in self.nodes)
+        # Of each process, the log that was kept next.
+        self.logs = list({each["process"]: each for each in sorted(later, key=lambda it: -it["t"])}.values())
+        self.audit = run.named("audit", self.name)[0]
         print(f"\n{self.name}: cut {self.cut - self.start:.1f} s in, over {max(heard) - self.cut:.2f} s")
 
     def logged(self, action: str) -> list[float]:
@@ -133,7 +133,7 @@ class Loss:
         print("  never sent:", sum(it["unsent"] for it in loads), "wrong:", sum(it["wrong"] for it in loads))
         routed(run, self.name)
         for kind in ("written", "read"):
-            lines = (each["lines"] for each in run.all[kind] if each["label"] == self.label)
+            lines = (each["lines"] for each in run.named(kind, self.name))
             print(f"  {kind}:", dict(add(json.loads(it[-1]) if it else {"missing": 1} for it in lines)))
         span = (cut, cut + sorted(whole.values() or [0])[int(len(whole) * 0.9)])
         print(f"  nodes' machines up to the 90%: {run.shares(self.nodes, span)}")
@@ -171,6 +171,19 @@ def snapshots(run: Records) -> None:
                 print(f"    {window['name']}, {kind}: {errors} failed, {quantiles(counts, (0.5, 0.99, 1))}")
 
 
+def duties(run: Records) -> None:
+    """The feed's lag in each load, and how the backup and the drill ended."""
+    for window in run.windows:
+        times = ((each["t"] - window["start"], each["feed_lag_ms"]) for each in run.all["status"])
+        if lags := [
+            f"{at:.0f}: {ms / 1000:.1f}" for at, ms in times if ms and 0 < at < window["seconds"] + 3
+        ]:
+            print(f"{window['name']}: the feed's lag by second:", ", ".join(lags))
+    for each in run.all["duty"]:
+        print(f"{each['name']} ended with {each['status']} after {each['t'] - each['began']:.0f} s")
+        print(each["text"])
+
+
 def profiles(run: Records) -> None:
     """Where one machine of each role spent each trial."""
     for each in run.all["profile"]:
@@ -178,7 +191,7 @@ def profiles(run: Records) -> None:
 
 
 def main() -> None:
-    views = {view.__name__: view for view in (trials, losses, snapshots, profiles)}
+    views = {view.__name__: view for view in (trials, losses, snapshots, duties, profiles)}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(f"{name}: {view.__doc__}" for name, view in views.items()),

@@ -1,0 +1,13 @@
+# A clearing day
+
+> **Speed and scale.** Not yet run: the questions come first.
+
+## The questions
+
+The feed, a backup and a drill have never run beside 450 nodes, and transfers have not passed 30,000 a second there. One machine cannot hold that load.
+
+1. Do 450 nodes carry 1.4 million plain operations and 100,000 transfers a second?
+2. What do the feed, a snapshot and a backup add, and do they keep up?
+3. With all of these on, what does a rack's loss fail, and is an attack in it reported within 10 s?
+
+A first run looks for what to mend, and a second measures the last build.

@@ -1,0 +1,99 @@
+"""Steps that start what else a clearing day runs beside its load: snapshots, the feed, a backup and a drill.
+
+The last three control machines run the feeders, the backup and the drill. The approvers have the first four.
+"""
+
+import json
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from machine import Machine, in_thread, output
+
+
+class Duties(Machine):
+    def __init__(self, kit: Path, work: Path, me: int, label: str) -> None:
+        super().__init__(kit, work, me, label)
+        self.begun: list[threading.Thread] = []
+
+    def snapshots(self, count: str, rest: str = "4") -> None:
+        """COUNT[:REST]. Times so many snapshots beside the next steps, each between two rests."""
+
+        def make() -> None:
+            words = (self.kit / "snapshot_pause.py", "make", "--dir", self.data, "--count", count)
+            for line in output(sys.executable, *words, "--rest", rest, timeout=180)[0].splitlines():
+                self.note("snapshot", **json.loads(line))
+
+        self._begin(self.it.router_machines[0], make)
+
+    def feed(self, shares: str) -> None:
+        """SHARES. Turns the feed on, with so many feeders on one machine, and waits for its first beat."""
+        began = self.meet()[0]
+        if self.me == self.it.control_machines[-3]:
+            names = [f"feeder{number}" for number in range(1, int(shares) + 1)]
+            keys = {name: f"--key={self.bed}/keys/{name}.key" for name in names}
+            for name in names:
+                (self.data / f"{name}.toml").write_text(self._run("enrol", "reader", name, keys[name]))
+            self._enact("add", *(self.data / f"{name}.toml" for name in names))
+            self._enact("feeders", *(f"--add={name}" for name in names))
+            for number, name in enumerate(names, 1):
+                own = (keys[name], f"--data-dir={self.data / name}", f"--log-file={self.data / name}.log")
+                common = (f"--charter={self.bed}/charter", f"--to={self.data}/feed", self._encryption())
+                share = f"--share={number}/{shares}"
+                self.spawn(f"product.feeder.{name}", self.program, "feeder", *own, *common, share)
+            while self.status().get("feed_lag_ms") is None and time.time() < began + 40:
+                time.sleep(0.5)
+        self.say(f"the feed began after {self.meet(50)[0] - began:.0f} s")
+
+    def backup(self, delay: str, parallel: str) -> None:
+        """DELAY:PARALLEL. Begins a backup after so many seconds, beside the next steps."""
+
+        def make() -> None:
+            flags = (f"--to={self.data}/backup", f"--parallel={parallel}", self._encryption())
+            time.sleep(int(delay))
+            self._attend("backup", self.program, "backup", "create", *flags)
+
+        self._begin(self.it.control_machines[-2], make)
+
+    def drill(self, name: str) -> None:
+        """NAME. That drill attacks once the repair of the next `loss` has begun."""
+        words = (self.kit / "drill", name, "--outside", "--no-load", "--during-rack-loss")
+        self._begin(self.it.control_machines[-1], lambda: self._attend("drill", *words))
+
+    def finish(self, seconds: str) -> None:
+        """SECONDS. Waits so long at most for the snapshots, the backup and the drill."""
+        give_up = self.meet()[0] + int(seconds)
+        for thread in self.begun:
+            thread.join(max(0, give_up - time.time()))
+        self.end("duty")
+        for thread in self.begun:
+            thread.join(1)
+        self.meet(int(seconds) + 5)
+
+    def _begin(self, machine: int, work: Callable[[], None]) -> None:
+        if self.me == machine:
+            self.begun.append(in_thread(work))
+
+    def _attend(self, name: str, *argv: object) -> None:
+        began = time.time()
+        child = self.spawn(f"duty.{name}", *argv, f"--dir={self.bed}", "--json", piped=True)
+        text = child.communicate()[0]
+        self.note("duty", name=name, began=began, status=child.returncode, text=text[-3000:])
+
+    def _run(self, *words: object) -> str:
+        text, errors = output(self.program, *words)
+        self.note("command", words=list(map(str, words[:2])), errors=errors)
+        return text
+
+    def _encryption(self) -> str:
+        key = self._run("key", "identity", self.data / "identity")
+        return f"--encrypt-to={key.split()[-1]}"
+
+    def _enact(self, *change: object) -> None:
+        file, bed = self.data / f"change-{change[0]}", self.bed
+        self._run("draft", *change, f"--dir={bed}", f"--out={file}")
+        for operator in ("operator1", "operator2"):
+            self._run("sign", file, f"--charter={bed}/charter", f"--key={bed}/keys/{operator}.key")
+        self._run("submit", file, f"--dir={bed}")
