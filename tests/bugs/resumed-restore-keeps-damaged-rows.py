@@ -21,15 +21,17 @@ from kit import Cluster, isolate, verdict
 isolate()
 
 CONTROL = os.environ.get("CONTROL")
+# One bit apart. The key repeats no other text, so compression leaves it as it is.
+SOUND, DAMAGED = b"{VQXZ}", b"{WQXZ}"
 with (
     Cluster(nodes=3, racks=3, ranges=1, memory="128MiB") as source,
     Cluster(nodes=3, racks=3, ranges=1, memory="128MiB", port=6500, base_port=7500) as target,
 ):
-    wanted = {b"{acct:%04d}balance" % (2 * i): b"%d" % (1000 + i) for i in range(500)}
+    wanted = {SOUND: b"1"} | {b"{acct:%04d}balance" % (2 * i): b"%d" % (1000 + i) for i in range(500)}
     # The first batch is then written before the part's end is read.
     wanted |= {b"{filler}%d" % i: b"x" * 600_000 for i in range(4)}
     assert set(source.conn().pipe([("SET", *pair) for pair in wanted.items()])) == {b"OK"}
-    digest = source.ask("backup", "create", "--to", source.scratch / "monday")["digest"]
+    digest = source.ask("backup", "create", "--to", source.scratch / "monday", "--plain")["digest"]
     readings = []
 
     class Store(http.server.BaseHTTPRequestHandler):
@@ -43,10 +45,7 @@ with (
             if "/parts/" in self.path:
                 readings.append(self.path)
                 if len(readings) == 2:
-                    assert b"{acct:0000}" in body  # Compression leaves the first key as it is.
-                    body, status = (
-                        (b"", 403) if CONTROL else (body.replace(b"{acct:0000}", b"{acct:0001}"), 200)
-                    )  # One bit.
+                    body, status = (b"", 403) if CONTROL else (body.replace(SOUND, DAMAGED), 200)
             self.send_response(status)
             for header in [
                 ("Content-Length", str(len(body))),
@@ -77,7 +76,8 @@ with (
         print("restore", *more, "->", done.returncode, (done.stdout + done.stderr).strip().splitlines()[0])
         return done.returncode
 
-    if restore() and restore("--resume"):  # Refusing to resume would be fine too.
+    assert restore(), "the first restore met no damage"
+    if restore("--resume"):  # Refusing to resume would be fine too.
         target.cli("restore", "--give-up")
         assert restore() == 0
     rows = target.conn()("RANGE", "", "", "LIMIT", 2000)
