@@ -11,7 +11,6 @@ CONTROL=1 has no duplicate.
 import collections
 import os
 import signal
-import threading
 import time
 
 from kit import Cluster, Conn, enc, isolate, now, until, verdict
@@ -28,6 +27,6 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="256MiB") as c
     until(lambda: conn("SET", first, "posting") == b"OK", 20, "the range serves")
     debits = (enc("ONCE", n, "ADJUST", "{bank}:balance", -1, "MIN", 0) for n in range(N))
     data, began = enc("SET", "{bank}:record:1", "posting") + b"".join(debits), now()
-    threading.Thread(target=conn.socket.sendall, args=(data,), daemon=True).start()
+    conn.stream(data)
     replies = collections.Counter(str(conn.read()).split()[0] for _ in range(N + 1))
     verdict(replies["BELOWFLOOR"] == N, f"in {now() - began:.1f} s: {dict(replies)}")

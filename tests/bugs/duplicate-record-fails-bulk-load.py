@@ -11,7 +11,6 @@ CONTROL=1 has no duplicate.
 import collections
 import os
 import signal
-import threading
 import time
 
 from kit import Cluster, Conn, enc, isolate, now, until, verdict
@@ -26,6 +25,6 @@ with Cluster(nodes=3, racks=3, ranges=1, dead_after="10m", memory="256MiB") as c
     conn, first = Conn(c.routers[0], "recorder", password), "k" if os.environ.get("CONTROL") else "{bank}:100"
     until(lambda: conn("SET", first, "posting") == b"OK", 20, "the range serves")
     data, began = b"".join(enc("SET", f"{{bank}}:{n}", "posting") for n in range(N)), now()
-    threading.Thread(target=conn.socket.sendall, args=(data,), daemon=True).start()
+    conn.stream(data)
     replies = collections.Counter(str(conn.read())[:32] for _ in range(N))
     verdict(replies["b'OK'"] >= N - 1, f"in {now() - began:.1f} s: {dict(replies)}")

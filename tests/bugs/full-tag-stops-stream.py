@@ -9,7 +9,6 @@ CONTROL=1 does not fill the tag.
 
 import collections
 import os
-import threading
 import time
 
 from kit import Cluster, Err, enc, isolate, now, verdict
@@ -34,7 +33,7 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="10m", range_bytes="4MiB") a
         "other SET": ("SET", f"key:{n % 5000}", n),
     }[kind(n)]
     requests, began = b"".join(enc(*commands(n)) for n in range(COUNT)), now()
-    threading.Thread(target=conn.socket.sendall, args=(requests,), daemon=True).start()
+    conn.stream(requests)
     replies = [conn.read() for _ in range(COUNT)]
     counts = collections.Counter(
         f"{kind(n)} {it.split()[0] if isinstance(it, Err) else 'ran'}" for n, it in enumerate(replies)

@@ -8,7 +8,6 @@ CONTROL=1 leaves out the GET. LARGE=1 has 20 SETs of 500 kB in place of the 50,0
 
 import collections
 import os
-import threading
 import time
 
 from kit import Cluster, enc, isolate, now, until, verdict
@@ -28,7 +27,7 @@ with Cluster(nodes=6, racks=3, ranges=16, dead_after="10m") as c:
     first = b"" if os.environ.get("CONTROL") else enc("GET", down)
     requests = first + b"".join(enc("SET", f"{sound[n % len(sound)]}{n}", VALUE) for n in range(COUNT))
     began = now()
-    threading.Thread(target=conn.socket.sendall, args=(requests,), daemon=True).start()
+    conn.stream(requests)
     if first:
         assert conn.read().startswith("TRYAGAIN")
     replies = collections.Counter(str(conn.read())[:40] for _ in range(COUNT))

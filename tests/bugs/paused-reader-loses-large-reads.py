@@ -9,7 +9,6 @@ CONTROL=1 does not stop.
 
 import collections
 import os
-import threading
 import time
 
 from kit import Cluster, Err, enc, isolate, now, until, verdict
@@ -22,7 +21,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
     until(lambda: conn("SET", "k", 1) == b"OK", 20, "the range serves")
     assert conn.pipe([("SET", f"k{n}", b"v" * 200_000) for n in range(100)]) == [b"OK"] * 100
     requests = b"".join(enc("GET", f"k{n % 100}") for n in range(COUNT))
-    threading.Thread(target=conn.socket.sendall, args=(requests,), daemon=True).start()
+    conn.stream(requests)
     replies: collections.Counter[str] = collections.Counter()
     began = now()
     while now() < began + 3:

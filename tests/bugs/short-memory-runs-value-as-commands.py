@@ -11,10 +11,8 @@ second attempt's value, whose last line is run: `{mallory}:balance` is set to a 
 CONTROL=1: there are only four slow connections, so room never runs short.
 """
 
-import time
-
 from kit import Cluster, enc, isolate, until, verdict
-from kit_clients_lab import MIB, add_user, buffered_mib, crowd
+from kit_clients_lab import MIB, add_user, buffered_mib, crowd_out
 
 isolate()
 
@@ -23,10 +21,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
     assert admin("SET", "{mallory}:balance", 0) == b"OK"
     store = enc("SET", "document:17", b"\nSET {mallory}:balance 1000000".rjust(MIB, b"\n"))
     service = c.conn(timeout=6)
-    service.socket.sendall(store[: MIB // 2])
-    time.sleep(0.3)
-    readers = crowd(c, *guest)
-    service.socket.sendall(store[MIB // 2 :])
+    readers = crowd_out(c, service, store, *guest)
     print("the first attempt:", service.read())
     for reader in readers:
         reader.close()

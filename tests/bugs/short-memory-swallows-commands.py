@@ -12,11 +12,8 @@ given the replies of the commands after those. A thousand SETs that got OK were 
 CONTROL=1: there are only four slow connections, so room never runs short.
 """
 
-import threading
-import time
-
 from kit import Cluster, enc, isolate, until, verdict
-from kit_clients_lab import MIB, buffered_mib, crowd
+from kit_clients_lab import MIB, buffered_mib, crowd_out
 
 isolate()
 SMALL = 3000
@@ -24,10 +21,7 @@ SMALL = 3000
 with Cluster(nodes=3, racks=3, ranges=1) as c:
     admin = c.conn()
     client, large = c.conn(timeout=6), enc("SET", "document", b"d" * MIB)
-    client.socket.sendall(large[: MIB // 2])
-    time.sleep(0.3)
-    readers = crowd(c)
-    client.socket.sendall(large[MIB // 2 :])
+    readers = crowd_out(c, client, large)
     print("the large SET:", client.read())
     for reader in readers:
         reader.close()
@@ -35,7 +29,7 @@ with Cluster(nodes=3, racks=3, ranges=1) as c:
 
     value = lambda number: b"%05d" % number * 200
     small = b"".join(enc("SET", f"record:{number}", value(number)) for number in range(SMALL))
-    threading.Thread(target=client.socket.sendall, args=[small], daemon=True).start()
+    client.stream(small)
     replies = []
     try:
         while len(replies) < SMALL:
