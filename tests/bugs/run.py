@@ -26,8 +26,15 @@ LISTS = {
 OPEN, SHORT, GUARDED = ({words[0] for words in lines} for lines in LISTS.values())
 # CI waits for the open ones. One of the others waits out a period of 20 minutes.
 MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
-# This one's log must be read at a steady rate, which other scripts' clusters can interrupt.
-ALONE = {"crowded-log-gets-nolog"}
+# Other scripts' clusters can take the few tenths of a second that these have to spare.
+ALONE = {
+    "cross-tag-deletes-serialize",
+    "crowded-log-gets-nolog",
+    "deep-pipeline-late-in-outage",
+    "deletes-sharing-a-tag-serialize",
+    "paced-pipeline-answered-late",
+    "slow-log-starves-short-pipeline",
+}
 
 
 def last_lines(name: str, count: int) -> list[str]:
