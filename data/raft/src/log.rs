@@ -210,6 +210,15 @@ impl Log {
             .map(move |bundle| &bundle.bytes[self.part(bundle, index, through)])
     }
 
+    /// Whether those are at least so long. It reads none of them.
+    pub(crate) fn has_bytes(&self, index: Index, through: Index, bytes: usize) -> bool {
+        let mut sum = 0;
+        self.encoded(index, through).any(|part| {
+            sum += part.len();
+            sum >= bytes
+        })
+    }
+
     #[cfg(feature = "alterations")]
     pub(crate) fn encoded_mut(&mut self, index: Index) -> Option<&mut [u8]> {
         let at = self.bundles_through(index.checked_sub(1)?);

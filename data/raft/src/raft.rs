@@ -375,7 +375,7 @@ impl<C: Change> Raft<C> {
                 let State { log, commit, .. } = &self.state;
                 // Nothing paces this question, so a copy that is far behind is answered as if the log were trimmed.
                 // It then gets what is committed through its owner, a few ranges at a time.
-                let is_far = log.run(after, commit.index, BUNDLE_BYTES).0.entries.len() >= BUNDLE_BYTES;
+                let is_far = log.has_bytes(after, commit.index, BUNDLE_BYTES);
                 let after = if is_far { commit.index } else { after };
                 let (mut slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
                 slice.oldest |= is_far;

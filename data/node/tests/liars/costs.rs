@@ -1,7 +1,10 @@
 //! A leader, or another voter, that tries to hold the node's turns or fill its memory.
 
+use std::time::Duration;
+
 use countersign_types::Bytes;
 use countersign_types::keys::MAX_VALUE_BYTES;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::*;
 
@@ -99,6 +102,30 @@ fn notes_that_each_cost_a_signature_wait_for_later_turns_and_keep_their_order() 
     assert_eq!(rig.offer(1, &Action::Open, 1), 0);
     assert!(rig.drain() > 20);
     assert_eq!(rig.copy().last.index, 2);
+}
+
+/// Its answer has no entries, so no bound on what a turn may send ends a flood of them.
+#[test]
+fn a_fetch_from_far_behind_costs_no_more_if_the_entries_are_large() {
+    let thread_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let [small, large] = [40 << 10, MAX_VALUE_BYTES].map(|bytes| {
+        let mut rig = Rig::with_data();
+        let value = Some(Bytes::from(vec![0; bytes]));
+        for action in [Action::Open, upkeep(vec![Effect { space: Space::Data, key: "k".into(), value }])] {
+            assert_eq!(rig.offer(1, &action, 1), 1);
+        }
+        rig.commit_all();
+        let trial = |_| {
+            let (fetches, began) = (vec![Body::Raft(RaftMessage::Fetch { after: 1 }); 1_000], thread_time());
+            let sent = rig.tell(rig.shape.voters[1], 1, fetches);
+            let work = thread_time() - began;
+            let is_answer = |it: &&Body| matches!(it, Body::Raft(RaftMessage::Fetched { .. }));
+            assert_eq!(bodies(sent).iter().filter(is_answer).count(), 1_000);
+            work
+        };
+        (0..9).map(trial).min().unwrap()
+    });
+    assert!(large < 5 * small, "{large:?} against {small:?}");
 }
 
 #[test]
