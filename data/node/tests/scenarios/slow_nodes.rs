@@ -5,7 +5,7 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Bytes, Message, ProcessId, Role};
 
-use crate::cluster::{Cluster, FIRST};
+use crate::cluster::{Cluster, FIRST, Sent};
 use crate::congestion::Queues;
 
 const NODE: ProcessId = ProcessId(0);
@@ -98,6 +98,38 @@ fn a_path_that_fails_once_a_minute_stops_moving_leaders() {
     };
     let terms = [(); 10].map(|()| term_after_a_minute());
     assert_eq!(terms[9], terms[8], "leaders still move: {terms:?}");
+}
+
+/// Either would be held up by the other, and hand the range back.
+#[test]
+fn a_slow_leader_keeps_the_lead_for_as_long_as_the_other_voters_miss_each_other() {
+    let mut cluster = Cluster::new(3, 1);
+    let [slow, b, c] = cluster.voters();
+    let stutter = |cluster: &mut Cluster, is_cut: bool| {
+        let is_lost = move |sent: &Sent| is_cut && sent.touches(b) && sent.touches(c);
+        for _ in 0..40 {
+            cluster.lose(is_lost);
+            cluster.write("k");
+            cluster.run(200);
+            cluster.lose(move |sent| is_lost(sent) || sent.to == slow);
+            cluster.paused.insert(slow);
+            cluster.run(60);
+            cluster.paused.clear();
+            let waiting = Vec::from_iter(cluster.lost.drain(..).filter(|sent| !is_lost(sent)));
+            cluster.lose(is_lost);
+            cluster.deliver_again(&waiting);
+        }
+    };
+    cluster.lose(move |sent| sent.touches(b) && sent.touches(c));
+    cluster.run(3_000);
+    let term = cluster.copy(slow, FIRST).unwrap().term;
+    stutter(&mut cluster, true);
+    assert!(cluster.node(slow).unwrap().isolation().on_probation);
+    let copy = cluster.copy(slow, FIRST).unwrap();
+    assert_eq!((copy.leads, copy.term), (true, term));
+
+    stutter(&mut cluster, false);
+    assert!(!cluster.copy(slow, FIRST).unwrap().leads);
 }
 
 #[test]
