@@ -20,6 +20,7 @@ use countersign_types::wire::transactions::Hint;
 use countersign_types::{Bytes, Failure, Millis, keys};
 
 use crate::call::{Call, Client, send_apart};
+use crate::fates::{self, Fate};
 use crate::jams;
 use crate::limits::{
     CLEARING_PATIENCE_MS, SLOW_BATCH_MS, SLOW_FIRST_LOCK_MS, SLOWEST_LOCKING_MS, TURN_PATIENCE_MS,
@@ -28,7 +29,7 @@ use crate::plan::step;
 
 /// What a request is for.
 pub enum Purpose {
-    Probe,
+    Probe(Bytes),
     /// With the step that gives it up.
     Turn(Box<Finish>),
     Lock(Bytes),
@@ -49,8 +50,8 @@ pub enum Next {
     Retry(Box<Call>, u64),
     /// Its ranges are back. All that have waited for them must not begin at once, so it goes to the gate.
     Probed(Box<Call>),
-    /// The same as a retry, for commands that ran together. Those that are marked go on apart from the others.
-    Divide(Box<Call>, Vec<bool>),
+    /// The same as a retry, for commands that ran together, each with its fate.
+    Divide(Box<Call>, Vec<Fate>),
     /// It has had no effect, and would have none if it were tried again at once.
     Pause(Box<Call>),
     /// The home has said that it has committed, or never will.
@@ -137,9 +138,9 @@ impl Attempt {
         if doubted.is_empty() {
             attempt.queue(agenda);
         }
-        doubted
-            .into_iter()
-            .for_each(|key| attempt.send(Purpose::Probe, Command::One(Op::Type { key }), agenda));
+        doubted.into_iter().for_each(|key| {
+            attempt.send(Purpose::Probe(key.clone()), Command::One(Op::Type { key }), agenda)
+        });
         attempt
     }
 
@@ -257,9 +258,12 @@ impl Attempt {
         let is_stuck =
             is_down || (2 * slow.len() <= self.asked.len() && agenda.now_ms >= self.round_ms + SLOW_BATCH_MS);
         if laggards.contains(&true) && laggards.contains(&false) {
-            self.divide(laggards, agenda);
+            self.divide(
+                laggards.iter().map(|&it| if it { Fate::Leaves } else { Fate::Stays }).collect(),
+                agenda,
+            );
         } else if is_stuck && call.clients.iter().any(|it| it.is_batch) && self.has_time(agenda) {
-            self.fail(send_apart(), agenda);
+            self.fail(send_apart(), None, agenda);
         } else if is_down && !self.locked.is_empty() {
             self.retry(0, agenda);
         }
@@ -274,11 +278,11 @@ impl Attempt {
         self.awaited -= 1;
         self.has_failed |= result.is_err();
         match (purpose, result) {
-            (Purpose::Probe, Ok(_)) if self.stage == Stage::Probing && self.awaited == 0 => {
+            (Purpose::Probe(_), Ok(_)) if self.stage == Stage::Probing && self.awaited == 0 => {
                 agenda.next.extend(self.call.take().map(Next::Probed))
             }
-            (Purpose::Probe, Ok(_)) => {}
-            (Purpose::Probe, Err(failure)) => self.fail(failure, agenda),
+            (Purpose::Probe(_), Ok(_)) => {}
+            (Purpose::Probe(tag), Err(failure)) => self.fail(failure, Some(tag), agenda),
             (Purpose::Turn(release), result) => self.absorb_turn(release, result, agenda),
             (Purpose::Lock(tag), result) => self.absorb_lock(tag, result, agenda),
             (Purpose::Decide { .. }, result) => self.absorb_decision(result, agenda),
@@ -297,9 +301,10 @@ impl Attempt {
 
     fn send(&mut self, purpose: Purpose, command: Command, agenda: &mut Agenda) {
         let deadline_ms = match (&purpose, &self.call) {
-            (Purpose::Probe | Purpose::Turn(_) | Purpose::Lock(_) | Purpose::Decide { .. }, Some(call)) => {
-                call.most_urgent().deadline_ms
-            }
+            (
+                Purpose::Probe(_) | Purpose::Turn(_) | Purpose::Lock(_) | Purpose::Decide { .. },
+                Some(call),
+            ) => call.most_urgent().deadline_ms,
             _ => agenda.now_ms + CLEARING_PATIENCE_MS,
         };
         (self.awaited, self.round_ms) = (self.awaited + 1, agenda.now_ms);
@@ -319,7 +324,7 @@ impl Attempt {
         self.turn = failure.is_none().then_some(release);
         match failure {
             _ if self.stage != Stage::Queuing => self.end_turn(agenda),
-            Some(failure) => self.fail(failure, agenda),
+            Some(failure) => self.fail(failure, Some(self.home.clone()), agenda),
             None => self.lock(0, agenda),
         }
     }
@@ -337,7 +342,7 @@ impl Attempt {
     fn lock(&mut self, from: usize, agenda: &mut Agenda) {
         let call = self.call.as_deref().expect("only its owner takes its locks");
         if !self.has_time(agenda) {
-            return self.fail(Failure::Overloaded, agenda);
+            return self.fail(Failure::Overloaded, None, agenda);
         }
         if let Some(round) = (from..call.plan.rounds.len()).find(|&it| !call.plan.rounds[it].is_empty()) {
             let end = if self.turn.is_some() { call.plan.rounds.len() } else { round + 1 };
@@ -359,7 +364,7 @@ impl Attempt {
                 self.stage = Stage::Deciding;
                 self.send(Purpose::Decide { may_share }, decide, agenda);
             }
-            Err(reason) => self.fail(Failure::Invalid(reason), agenda),
+            Err(reason) => self.fail(Failure::Invalid(reason), None, agenda),
         }
     }
 
@@ -374,7 +379,7 @@ impl Attempt {
         }
         self.unanswered -= 1;
         if matches!(told, Ok(Told::Granted(_)) | Err(Err(Failure::Unknown))) {
-            self.locked.push(tag);
+            self.locked.push(tag.clone());
         }
         let Stage::Locking(next) = self.stage else { return self.finish(Vec::new(), agenda) };
         match told {
@@ -391,8 +396,10 @@ impl Attempt {
             Err(Ok(Reply::Aborted)) => self.give_up(Ok(Reply::Aborted), agenda),
             // Only the lock is in doubt. The command has certainly had no effect.
             Err(Err(Failure::Unknown)) | Err(Ok(_)) | Ok(_) if self.has_time(agenda) => self.retry(0, agenda),
-            Err(Err(Failure::Unknown)) | Err(Ok(_)) | Ok(_) => self.fail(Failure::Unavailable, agenda),
-            Err(Err(failure)) => self.fail(failure, agenda),
+            Err(Err(Failure::Unknown)) | Err(Ok(_)) | Ok(_) => {
+                self.fail(Failure::Unavailable, Some(tag), agenda)
+            }
+            Err(Err(failure)) => self.fail(failure, Some(tag), agenda),
         }
     }
 
@@ -411,12 +418,12 @@ impl Attempt {
             Ok(Reply::Across(told)) => match *told {
                 Told::TooLate { floor } => return self.retry(floor, agenda),
                 Told::Apart => return self.decide(false, agenda),
-                Told::NoRepeat => return self.fail(Failure::TagFull, agenda),
+                Told::NoRepeat => return self.fail(Failure::TagFull, None, agenda),
                 Told::Refused(_) => {
                     let reason = format!(
                         "the transaction would write more than {MAX_COMMAND_BYTES} bytes, so nothing was done; send several smaller ones"
                     );
-                    return self.fail(Failure::Invalid(reason), agenda);
+                    return self.fail(Failure::Invalid(reason), None, agenda);
                 }
                 // Such a fault has undone all its operations.
                 Told::Decided { values, .. }
@@ -439,7 +446,7 @@ impl Attempt {
             },
             Ok(_) | Err(Failure::Unknown) => self.answer(|_| Err(Failure::Unknown), agenda),
             // A router says so only of a write that it never sealed, or that the range has cancelled.
-            Err(failure) => return self.fail(failure, agenda),
+            Err(failure) => return self.fail(failure, Some(self.home.clone()), agenda),
         }
         self.resolve(agenda);
     }
@@ -450,15 +457,17 @@ impl Attempt {
         }
     }
 
-    /// For an attempt that has not committed, and never will. So are the next four.
+    /// For an attempt that has not committed, and never will. So are the next three.
     fn give_up(&mut self, result: Result<Reply, Failure>, agenda: &mut Agenda) {
         self.answer(|_| result.clone(), agenda);
         self.finish(Vec::new(), agenda);
     }
 
-    fn fail(&mut self, failure: Failure, agenda: &mut Agenda) {
-        if failure != Failure::Overloaded && self.has_time(agenda) && self.halve(agenda) {
-            return;
+    /// `tag` is the one that gave the failure, if any did.
+    fn fail(&mut self, failure: Failure, tag: Option<Bytes>, agenda: &mut Agenda) {
+        if let Some(call) = self.call.as_mut().filter(|call| call.clients.len() > 1) {
+            let fates = fates::after(call, (&failure, tag.as_deref()), agenda.now_ms);
+            return self.divide(fates, agenda);
         }
         if failure == Failure::TagFull && self.call.as_mut().is_some_and(|call| call.plan.only_repeat()) {
             return self.retry(0, agenda);
@@ -467,24 +476,17 @@ impl Attempt {
     }
 
     fn refuse(&mut self, fault: Fault, agenda: &mut Agenda) {
-        if !self.halve(agenda) {
-            self.answer(|client| client.reply(&mut iter::repeat(Value::Fault(fault))), agenda);
-            self.finish(Vec::new(), agenda);
-        }
-    }
-
-    /// What has stopped several commands together may concern only one of them. Returns false if it has only one.
-    fn halve(&mut self, agenda: &mut Agenda) -> bool {
         let count = self.call.as_ref().map_or(0, |call| call.clients.len());
         if count > 1 {
-            self.divide((0..count).map(|at| at >= count / 2).collect(), agenda);
+            return self.divide(fates::halves(count), agenda);
         }
-        count > 1
+        self.answer(|client| client.reply(&mut iter::repeat(Value::Fault(fault))), agenda);
+        self.finish(Vec::new(), agenda);
     }
 
-    fn divide(&mut self, apart: Vec<bool>, agenda: &mut Agenda) {
+    fn divide(&mut self, fates: Vec<Fate>, agenda: &mut Agenda) {
         self.finish(Vec::new(), agenda);
-        agenda.next.extend(self.call.take().map(|call| Next::Divide(call, apart)));
+        agenda.next.extend(self.call.take().map(|call| Next::Divide(call, fates)));
     }
 
     /// The attempt has not committed and never will, and its command starts again.

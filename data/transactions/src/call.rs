@@ -29,6 +29,8 @@ pub struct Client {
     /// Whether it would take [turns](crate::turns) by itself. Small commands that have met do not, since they are part of a crowd
     /// that takes none, and all their locks at once would be in its way.
     pub takes_turns: bool,
+    /// It has started again, after an overloaded node refused a command that it ran with.
+    pub has_met_overload: bool,
 }
 
 impl Client {
@@ -47,6 +49,11 @@ impl Client {
     /// Whether nearly all of its time is left.
     pub fn is_fresh(&self, now_ms: Millis) -> bool {
         self.deadline_ms.saturating_sub(now_ms) >= self.patience_ms - self.patience_ms / LAST_PARTS
+    }
+
+    /// With less than a quarter of its time, it might take locks and yet fail.
+    pub fn may_begin(&self, now_ms: Millis) -> bool {
+        self.deadline_ms.saturating_sub(now_ms) >= self.patience_ms / 4
     }
 
     /// Whether another round is likely to end before its deadline.
@@ -95,6 +102,11 @@ impl Call {
         .into()
     }
 
+    pub fn members(&self) -> impl Iterator<Item = (&Client, &[Op])> {
+        let mut ops = self.plan.ops();
+        self.clients.iter().map(move |it| (it, ops.split_off(..it.ops.unwrap_or(1)).unwrap_or_default()))
+    }
+
     pub fn into_members(self) -> impl Iterator<Item = Member> {
         let mut ops = self.plan.into_ops().into_iter();
         self.clients.into_iter().map(move |it| (it, ops.by_ref().take(it.ops.unwrap_or(1)).collect()))
@@ -114,11 +126,8 @@ impl Call {
     /// For each of its commands, whether that names one of these tags which not all of the others name too.
     pub fn needs_alone(&self, tags: &[Bytes]) -> Vec<bool> {
         let naming = |tag: &Bytes| {
-            let mut ops = self.plan.ops();
-            Vec::from_iter(self.clients.iter().map(|client| {
-                let own = ops.split_off(..client.ops.unwrap_or(1)).unwrap_or_default();
-                own.iter().flat_map(Op::keys).any(|key| keys::group(key) == tag)
-            }))
+            let names = |own: &[Op]| own.iter().flat_map(Op::keys).any(|key| keys::group(key) == tag);
+            Vec::from_iter(self.members().map(|(_, own)| names(own)))
         };
         let uncommon = Vec::from_iter(tags.iter().map(naming).filter(|names| names.contains(&false)));
         (0..self.clients.len()).map(|at| uncommon.iter().any(|names| names[at])).collect()

@@ -16,6 +16,7 @@
 //! - `gate` holds a command back until its nodes' `window`s have room, or until `waits` has it refused.
 //! - `jams` gathers the commands whose keys are fought over, and `echoes` spares it needless recoveries.
 //! - `attempt` takes the steps of a `call`, which is one command, or several that have met in `lines`. Wide ones take `turns`.
+//! - `fates` says what each of those gets when they fail together.
 //! - `decisions` puts several attempts' commits in one entry, and `doubts` keeps those whose fate is unknown.
 //! - `reading` answers a command that only reads, without any of those, and `parts` divides it among ranges.
 //! - The `locks` module of the `kv` crate says what each step does in its range.
@@ -25,6 +26,7 @@ mod call;
 mod decisions;
 mod doubts;
 mod echoes;
+mod fates;
 mod gate;
 mod heat;
 mod jams;
@@ -54,6 +56,7 @@ use call::{Call, Client};
 use decisions::{Decisions, Trip};
 use doubts::Doubts;
 use echoes::Echoes;
+use fates::Fate;
 use gate::{Gate, Kind, Sent, Work};
 use heat::Heat;
 use jams::Jams;
@@ -279,7 +282,16 @@ impl Driver {
         self.last_since = if is_in_order { self.last_since + 1 } else { since };
         let ops = if let Command::Atomic { ops, .. } = command { Some(ops.len()) } else { None };
         let deadline_ms = now.steady_ms.saturating_add(patience_ms);
-        Client { tag, ops, since: self.last_since, deadline_ms, patience_ms, is_batch, takes_turns: false }
+        Client {
+            tag,
+            ops,
+            since: self.last_since,
+            deadline_ms,
+            patience_ms,
+            is_batch,
+            takes_turns: false,
+            has_met_overload: false,
+        }
     }
 
     /// Takes the result of one of its requests.
@@ -692,11 +704,18 @@ impl Driver {
                 Next::Retry(call, floor) => retry = Some((call, floor)),
                 Next::Pause(call) => self.paused.push_back((call, self.attempts[place].line.take())),
                 Next::Probed(call) => probed = Some(call),
-                Next::Divide(call, marks) => {
-                    let (home, mut marks) = (call.plan.home.clone(), marks.into_iter());
-                    let (marked, others) = call.into_members().partition(|_| marks.next() == Some(true));
-                    apart = Some(Call::of(marked, &home, &self.heat));
-                    retry = Some((Call::of(others, &home, &self.heat), 0));
+                Next::Divide(call, fates) => {
+                    let (home, mut staying, mut leaving) = (call.plan.home.clone(), Vec::new(), Vec::new());
+                    for (member, fate) in call.into_members().zip(fates) {
+                        match fate {
+                            Fate::Stays => staying.push(member),
+                            Fate::Leaves => leaving.push(member),
+                            Fate::Fails(failure) => self.done.push_back((member.0.tag, Err(failure))),
+                        }
+                    }
+                    let join =
+                        |members: Vec<_>| (!members.is_empty()).then(|| Call::of(members, &home, &self.heat));
+                    (retry, apart) = (join(staying).map(|call| (call, 0)), join(leaving));
                 }
             }
         }

@@ -98,7 +98,7 @@ impl Plan {
         Ok(plan)
     }
 
-    /// For operations that are known to be within the limits. They get another home if they name no key of this one,
+    /// For operations that are known to be within the limits. They get another home if they write no key of this one,
     /// which may be full or down. So do those with many hot keys, which must choose as other drivers would.
     pub fn at((home, may_take_turns): (Bytes, bool), ops: Vec<Op>, since: Since, heat: &Heat) -> Self {
         let ops = seeking_ids(ops);
@@ -108,7 +108,10 @@ impl Plan {
             .flatten()
             .map(|tag| (tag, true))
             .unwrap_or_else(|| {
-                let is_named = wants.iter().any(|want| *tag_of(want.space, &want.key) == *home);
+                let mut written = wants.iter().filter(|want| want.mode != Mode::Read).peekable();
+                let is_home = |want: &Want| *tag_of(want.space, &want.key) == *home;
+                let is_named =
+                    if written.peek().is_some() { written.any(is_home) } else { wants.iter().any(is_home) };
                 let own = if is_named && heat.rivals(&wants).len() < CROWDED_TAGS {
                     None
                 } else {

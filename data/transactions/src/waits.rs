@@ -27,9 +27,7 @@ impl Waits {
         let overload = 1.0 + self.refused / (self.served + 1.0);
         let factor = (1.0 / overload).max((overload / BRISK_OVERLOAD).powi(2) / BRISK_OVERLOAD);
         let limit_ms = (client.patience_ms as f32 * (WAITING_PARTS * factor).min(0.5)) as Millis;
-        // With less than a quarter of its time, it might take locks and yet fail.
-        let refuses = now_ms >= since_ms.saturating_add(limit_ms)
-            || client.deadline_ms.saturating_sub(now_ms) < client.patience_ms / 4;
+        let refuses = now_ms >= since_ms.saturating_add(limit_ms) || !client.may_begin(now_ms);
         self.refused += f32::from(refuses);
         refuses
     }

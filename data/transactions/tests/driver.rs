@@ -1,12 +1,12 @@
 //! What the driver asks of its router, step by step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_transactions::{Driver, Ranges};
 use countersign_types::command::{Command, Effect, Fault, Glimpse, Mark, Op, Reply, Value, Write};
 use countersign_types::disk::Space;
 use countersign_types::keys::MAX_VALUE_BYTES;
-use countersign_types::transaction::{Ask, Name, TagStep, Told};
+use countersign_types::transaction::{Ask, Decide, Name, TagStep, Told};
 use countersign_types::wire::transactions::Hint;
 use countersign_types::{Failure, Feature, Millis, Now, ProcessId, RangeId};
 
@@ -311,6 +311,87 @@ fn a_command_that_has_run_with_others_does_not_get_the_refusal_of_their_home() {
     }
     let failures = Vec::from_iter(std::iter::from_fn(|| rig.driver.poll_done()).map(|(_, it)| it.err()));
     assert_eq!(failures, [Some(Failure::TagFull), Some(Failure::TagFull), None]);
+}
+
+fn set_all(keys: &[&str]) -> Vec<Op> {
+    keys.iter().map(|&key| Op::Set { key: key.into(), value: "1".into() }).collect()
+}
+
+/// The commands run together, each with so much patience. From `refused_ms` on, tag `z` gives the failure, and for lack of room only
+/// to steps that add data. Returns what each command gets, and how many attempts they all make.
+fn run_joined(
+    commands: &[(Vec<Op>, Millis)],
+    (failure, refused_ms): (&Failure, Millis),
+) -> (Vec<Option<Failure>>, usize) {
+    let (mut rig, mut results) = (Rig::default(), BTreeMap::new());
+    rig.set(&["a", "b", "c", "y"]);
+    for (tag, (ops, patience_ms)) in (1..).zip(commands.iter().cloned()) {
+        rig.driver.submit(
+            &mut rig.asked,
+            NOW,
+            (tag, patience_ms),
+            Command::Atomic { watches: Vec::new(), ops },
+        );
+    }
+    assert_eq!(rig.driver.waiting(), commands.len());
+    rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch));
+    let (mut now, mut attempts) = (NOW, BTreeSet::new());
+    while !rig.asked.0.is_empty() {
+        let (request, step) = rig.asked.0.remove(0);
+        let needs_room = !countersign_kv::only_deletes(&Command::Across(step.clone().into()));
+        let is_refused = needs_room || !matches!(failure, Failure::TagFull | Failure::DiskFull);
+        now = if step.tag == "z" { at(refused_ms) } else { now };
+        if let Ask::Lock(lock) = &step.ask {
+            attempts.insert(lock.name);
+        }
+        let decided =
+            |it: &Decide| Told::Decided { values: vec![Value::Ok; it.ops.len()], read: Some(Vec::new()) };
+        let told = match &step.ask {
+            _ if step.tag == "z" && is_refused && !step.is_ending() => Err(failure.clone()),
+            Ask::Lock(_) => Ok(Told::Granted(Vec::new())),
+            Ask::Decide(it) => Ok(decided(it)),
+            Ask::DecideEach(each) => Ok(Told::Each(each.iter().map(decided).collect())),
+            _ => Ok(Told::Done),
+        };
+        rig.driver.absorb(&mut rig.asked, now, request, told.map(|it| Reply::Across(it.into()).into()));
+        rig.driver.advance(&mut rig.asked, now);
+        results.extend(std::iter::from_fn(|| rig.driver.poll_done()).map(|(tag, it)| (tag, it.err())));
+    }
+    (results.into_values().skip(1).collect(), attempts.len())
+}
+
+#[test]
+fn a_joined_command_gets_no_failure_of_a_tag_that_it_does_not_name_however_late_that_comes() {
+    let (own, stranger) = (set_all(&["a", "b", "c", "z"]), set_all(&["a", "b", "c", "d"]));
+    let named = [Failure::Disputed("z".into()), Failure::Invalid("z".into()), Failure::Restoring];
+    let transient = [Failure::Unavailable, Failure::Unproved, Failure::Contended, Failure::Overloaded];
+    for failure in [Failure::TagFull, Failure::DiskFull].iter().chain(&named).chain(&transient) {
+        // Tag `z` is the home, or is locked.
+        for [first, second] in [[&own, &stranger], [&stranger, &own]] {
+            let commands = [first, second, &stranger].map(|ops| (ops.clone(), PATIENCE_MS));
+            let commands = [&commands[..], &[(stranger.clone(), 10 * PATIENCE_MS)]].concat();
+            for (refused_ms, if_hasty) in [(0, None), (PATIENCE_MS - 1, Some(Failure::Overloaded))] {
+                let (mut results, _) = run_joined(&commands, (failure, refused_ms));
+                let refusal = results.remove(usize::from(*first != own));
+                assert!(refusal.as_ref() == Some(failure) || (refusal.is_some() && refusal == if_hasty));
+                assert_eq!(results, [if_hasty.clone(), if_hasty, None], "{failure:?} at {refused_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn many_joined_writes_to_a_full_tag_cost_the_others_one_attempt() {
+    let kinds = [["a", "b", "c", "z"], ["a", "b", "c", "d"]].map(|keys| (set_all(&keys), PATIENCE_MS));
+    let (results, attempts) = run_joined(&vec![kinds; 8].concat(), (&Failure::TagFull, 0));
+    assert_eq!((results, attempts), (vec![[Some(Failure::TagFull), None]; 8].concat(), 2));
+}
+
+#[test]
+fn a_joined_command_that_only_reads_a_full_tag_does_not_keep_it_as_its_home() {
+    let reader = [set_all(&["a", "b", "c"]), vec![Op::Get { key: "z".into() }]].concat();
+    let commands = [set_all(&["a", "b", "c", "z"]), reader].map(|ops| (ops, PATIENCE_MS));
+    assert_eq!(run_joined(&commands, (&Failure::TagFull, 0)).0, [Some(Failure::TagFull), None]);
 }
 
 #[test]
