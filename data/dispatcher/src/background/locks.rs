@@ -103,7 +103,9 @@ impl Locks {
     ) {
         let Some(gathering) = self.gatherings.get_mut(&name) else { return };
         let Some(tag) = gathering.tags.get_mut(&key) else { return };
+        // Of two background transactions exactly one gives way: one that yields to a firm one, and otherwise the younger.
         let goes_first = match (by.map(|since| (Manner::of(since), age(since))), gathering.firm) {
+            (Some((Manner::Yielding, _)), Some(_)) => false,
             (Some((Manner::Plain, since)), Some((firm, at_ms))) if now.steady_ms < at_ms + POLITE_MS => {
                 since < firm
             }

@@ -106,7 +106,7 @@ impl Waiting {
         let Ask::Lock(Lock { since, name, wants, .. }) = &step.ask else { return false };
         let (place, since) = (
             call.place.as_deref().copied(),
-            if call.command.manner() == Manner::Yielding { Since::MAX } else { *since },
+            if call.command.manner() == Manner::Yielding { Since::MAX } else { age(*since) },
         );
         let place = place.unwrap_or(Place { since, driver: name.driver, arrival: u64::MAX, arrived_ms: 0 });
         let is_awaited = |lock: &[u8]| {
@@ -200,8 +200,12 @@ impl Waiting {
     /// Goes on to the waiters behind that one, unless the same lock would stop them too. So freeing a busy key costs
     /// the same however many wait for it.
     pub fn tried(&mut self, Trial { place, woken_by, locks, had_span }: Trial) {
-        match self.waiters.get(&place).map(|again| &again.stopped_by) {
-            Some(Some(other)) if *other != woken_by => {
+        match self.waiters.get(&place) {
+            // A holder that does not give way to a background transaction must still hear of those behind that.
+            Some(Waiter { stopped_by, call, .. })
+                if stopped_by.as_ref().is_some_and(|other| *other != woken_by)
+                    || call.command.manner() != Manner::Plain =>
+            {
                 _ = self.woken.entry(woken_by).or_insert(Excluded(place))
             }
             Some(_) => {}

@@ -49,17 +49,21 @@ impl Yielding {
         if self.holders.is_empty() {
             return;
         }
+        let mut tag = stopped_by.map(|lock| Bytes::copy_from_slice(&tag_of(Space::Locks, lock)));
         if let Command::Across(step) = waiter
             && let Ask::Lock(lock) = &step.ask
         {
             self.holders.remove(&(step.tag.clone(), lock.name));
+            // The one that it queues behind may be one that the holder does not give way to.
+            tag.get_or_insert_with(|| step.tag.clone());
         }
-        let Some(tag) = stopped_by.map(|lock| Bytes::copy_from_slice(&tag_of(Space::Locks, lock))) else {
-            return;
-        };
-        let since = waiter.seniority().map(|(age, _)| waiter.manner().mark(age));
+        let Some(tag) = tag else { return };
         let holders = self.holders.range((tag.clone(), Name::default())..).take_while(|(it, _)| it.0 == tag);
         for (&(_, name), &(router, _)) in holders {
+            // A holder gives way to its own age. Drivers break ties, as in the queue, or two would give way to each other for ever.
+            let since = waiter
+                .seniority()
+                .map(|(age, driver)| waiter.manner().mark(age + u64::from(driver >= name.driver)));
             out.send(router, TransactionMessage::Wanted { name, tag: tag.clone(), since });
         }
     }

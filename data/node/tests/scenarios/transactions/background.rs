@@ -71,12 +71,12 @@ struct Figures {
     sums_done: usize,
 }
 
-/// The first router makes a payment every four milliseconds. The job keeps `depth` commands under way.
-fn run(job: Option<(Job, usize, usize)>, seed: u64) -> Figures {
+/// The first router makes a payment every four milliseconds. The job keeps `depth` commands under way, at these routers in turn.
+fn run(job: Option<(Job, &[usize], usize)>, seed: u64) -> Figures {
     run_beside(2, job, seed)
 }
 
-fn run_beside(legs: usize, job: Option<(Job, usize, usize)>, seed: u64) -> Figures {
+fn run_beside(legs: usize, job: Option<(Job, &[usize], usize)>, seed: u64) -> Figures {
     let (mut cluster, mut random) = (Cluster::new(3, 6), Random::seed_from_u64(seed));
     cluster.log_bytes = 64 << 20;
     (0..2).for_each(|router| assert!(cluster.ask(router, posting(&[0, 1, 2, 3, 4, 5])).is_ok()));
@@ -88,7 +88,7 @@ fn run_beside(legs: usize, job: Option<(Job, usize, usize)>, seed: u64) -> Figur
         if random.random_bool(0.25) {
             cluster.submit_tagged(0, round, posting(&sample(&mut random, ACCOUNTS, legs).into_vec()));
         }
-        while let Some((job, router, _)) = job.filter(|it| under_way < it.2) {
+        while let Some((job, routers, _)) = job.filter(|it| under_way < it.2) {
             (under_way, job_tag) = (under_way + 1, job_tag + 1);
             let (terms, command) = match job {
                 Job::Posts(width) => (BACKGROUND, posting(&sample(&mut random, ACCOUNTS, width).into_vec())),
@@ -100,7 +100,7 @@ fn run_beside(legs: usize, job: Option<(Job, usize, usize)>, seed: u64) -> Figur
                 }
                 Job::Sums | Job::PostsAndSums => (Terms::default(), all_accounts()),
             };
-            submit_on(&mut cluster, terms, (router, job_tag), command);
+            submit_on(&mut cluster, terms, (routers[job_tag as usize % routers.len()], job_tag), command);
         }
         cluster.pass_millisecond();
         cluster.deliver_all();
@@ -159,7 +159,7 @@ fn run_beside(legs: usize, job: Option<(Job, usize, usize)>, seed: u64) -> Figur
 fn assert_payments_go_first(job: Job, depth: usize, least_done: usize) {
     let alone = run(None, 1);
     for router in 0..2 {
-        let beside = run(Some((job, router, depth)), 1);
+        let beside = run(Some((job, &[router], depth)), 1);
         assert!(beside.p99_ms <= 2 * alone.p99_ms, "{beside:?} against {alone:?}");
         assert!(beside.jobs_done >= least_done && beside.jobs_failed == 0, "{beside:?}");
     }
@@ -168,6 +168,14 @@ fn assert_payments_go_first(job: Job, depth: usize, least_done: usize) {
 #[test]
 fn payments_go_before_wide_transactions_from_any_router_which_still_commit() {
     assert_payments_go_first(Job::Posts(100), 4, 3);
+}
+
+/// The routers stand for two threads of one, which begin their transactions in the same millisecond.
+#[test]
+fn payments_go_before_wide_transactions_of_one_age_which_do_not_give_way_to_each_other() {
+    let (alone, beside) = (run(None, 1), run(Some((Job::Posts(100), &[0, 1], 4)), 1));
+    assert!(beside.p99_ms <= 2 * alone.p99_ms, "{beside:?} against {alone:?}");
+    assert!(beside.jobs_done >= 6 && beside.jobs_failed == 0, "{beside:?}");
 }
 
 #[test]
@@ -187,13 +195,13 @@ fn payments_go_before_anyones_wide_reads_which_stay_atomic() {
 
 #[test]
 fn a_crowd_of_wide_reads_shares_its_locks_and_none_is_refused() {
-    let crowd = run(Some((Job::Sums, 1, 24)), 2);
+    let crowd = run(Some((Job::Sums, &[1], 24)), 2);
     assert!(crowd.jobs_done >= 48 && crowd.jobs_failed == 0, "{crowd:?}");
 }
 
 #[test]
 fn an_ordinary_users_wide_read_does_not_wait_behind_background_jobs() {
-    let beside = run(Some((Job::PostsAndSums, 1, 12)), 1);
+    let beside = run(Some((Job::PostsAndSums, &[1], 12)), 1);
     assert!(beside.sums_done >= 2 && beside.jobs_done > beside.sums_done, "{beside:?}");
 }
 
@@ -201,7 +209,7 @@ fn an_ordinary_users_wide_read_does_not_wait_behind_background_jobs() {
 #[test]
 fn a_job_that_never_finds_its_accounts_free_turns_firm_and_commits() {
     for job in [Job::Posts(ACCOUNTS), Job::Sums] {
-        let beside = run_beside(6, Some((job, 1, 1)), 3);
+        let beside = run_beside(6, Some((job, &[1], 1)), 3);
         assert!(beside.jobs_done >= 1 && beside.jobs_failed == 0, "{beside:?}");
     }
 }
@@ -241,6 +249,49 @@ fn a_payment_takes_a_background_lock_at_once_and_the_job_then_sees_what_it_has_l
     let Ok(Reply::One(Value::StepFailed(failed))) = cluster.await_result(0) else { panic!() };
     assert_eq!(failed.fault, Fault::BelowFloor { balance: 70 });
     assert_eq!(cluster.dispatcher(0).background().0.retries, 0);
+}
+
+#[test]
+fn of_two_background_transactions_of_one_age_only_one_gives_way() {
+    let mut cluster = two_ranges(3);
+    (0..2).for_each(|router| submit_on(&mut cluster, BACKGROUND, (router, 7), moves_to_many()));
+    assert!((0..2).all(|router| cluster.await_result(router).is_ok()));
+    let given_back = [0, 1].map(|router| cluster.dispatcher(router).background().2);
+    assert!(given_back.contains(&0), "{given_back:?}");
+}
+
+/// It locks Alice's account, since the last of its keys is its home.
+fn pay_by_lock() -> Command {
+    atomic([adjust(ALICE, -30), adjust("{zy}", 10), adjust("{zz}", 20)])
+}
+
+#[test]
+fn a_payment_takes_a_background_lock_though_another_job_has_long_queued_for_it() {
+    let mut cluster = gathering();
+    cluster.run(TICK_MS);
+    submit_on(&mut cluster, BACKGROUND, (1, 8), moves_to_many());
+    cluster.run(100);
+    cluster.submit_command(1, pay_by_lock());
+    cluster.deliver_all();
+    assert_eq!(cluster.poll_result(1), Some(balances([70, 10, 20])));
+}
+
+#[test]
+fn a_payment_takes_a_background_lock_that_was_granted_while_it_queued_behind_another_job() {
+    let mut cluster = unfinished();
+    cluster.lose(|sent| carries(sent, is_finish) || is_lock_of(sent, "{z18}"));
+    for router in 0..2 {
+        submit_on(&mut cluster, BACKGROUND, (router, 7), moves_to_many());
+        cluster.run(120);
+    }
+    cluster.submit_command(1, pay_by_lock());
+    cluster.deliver_all();
+    cluster.heal();
+    cluster.lose(|sent| is_lock_of(sent, "{z18}"));
+    let finishes = Vec::from_iter(cluster.lost.extract_if(.., |sent| carries(sent, is_finish)));
+    cluster.deliver_again(&finishes);
+    cluster.deliver_all();
+    assert_eq!(cluster.poll_result(1), Some(balances([40, 10, 20])));
 }
 
 #[test]
