@@ -72,6 +72,15 @@ struct Rights {
     rate: Option<NonZeroU32>,
 }
 
+impl Rights {
+    /// A user with these, and no password yet.
+    fn grant(self, name: &str) -> User {
+        let Self { read_only, prefixes, add_only, write_once, delete_spans, background, rate } = self;
+        let user = users::create(name, &[]);
+        User { read_only, prefixes, add_only, write_once, delete_spans, background, rate, ..user }
+    }
+}
+
 #[derive(Debug, clap::Args)]
 struct PasswordSource {
     /// Read the password from standard input instead of making one
@@ -99,22 +108,9 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
             list(&all, json);
             return Ok(());
         }
-        Action::Add {
-            name,
-            rights: Rights { read_only, prefixes, add_only, write_once, delete_spans, background, rate },
-            source,
-        } => {
+        Action::Add { name, rights, source } => {
             ensure!(all.iter().all(|user| user.name != name), "the user {name:?} exists; remove it first");
-            let mut user = User {
-                read_only,
-                prefixes,
-                add_only,
-                write_once,
-                delete_spans,
-                background,
-                rate,
-                ..users::create(&name, &[])
-            };
+            let mut user = rights.grant(&name);
             users::check(&user).map_err(anyhow::Error::msg)?;
             let password = source.assign(&mut user)?;
             all.push(user);
@@ -157,20 +153,11 @@ fn find(all: &[User], name: &str, path: &Path) -> Result<usize> {
 
 fn list(all: &[User], json: bool) {
     if json {
-        let entry = |User {
-                         name,
-                         read_only,
-                         prefixes,
-                         add_only,
-                         write_once,
-                         delete_spans,
-                         background,
-                         rate,
-                         ..
-                     }: &User| {
+        let entry = |user: &User| {
             json!({
-                "name": name, "read_only": read_only, "prefixes": prefixes, "add_only": add_only, "write_once": write_once,
-                "delete_spans": delete_spans, "background": background, "rate": rate
+                "name": user.name, "read_only": user.read_only, "prefixes": user.prefixes, "add_only": user.add_only,
+                "write_once": user.write_once, "delete_spans": user.delete_spans, "background": user.background,
+                "rate": user.rate
             })
         };
         return say_json(&all.iter().map(entry).collect::<Vec<_>>());
