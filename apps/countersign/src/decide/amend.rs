@@ -70,7 +70,8 @@ pub enum Amendment {
         /// Let it go on
         #[arg(long, conflicts_with = "hold")]
         resume: bool,
-        /// The most copies that one step of the dial brings a node, or takes from it. It is 16 at first
+        /// The most copies that one step of the dial brings a node, or takes from it. It is 16 at first. Without --size it
+        /// starts no move
         #[arg(long, value_name = "COPIES", value_parser = clap::value_parser!(u16).range(1..))]
         pace: Option<u16>,
     },

@@ -63,9 +63,11 @@ impl Price {
     pub fn show(&self) {
         let Self { ranges, copies, steps, .. } = self;
         let (bytes, about) = (ByteSize(self.bytes), if self.is_measured { "about" } else { "at most" });
-        say(format_args!(
-            "then the dial moves {ranges} ranges in {steps} steps: {copies} copies, {about} {bytes}"
-        ));
+        let steps = if *steps == 1 { "one step".into() } else { format!("{steps} steps") };
+        say(format_args!("then the dial moves {ranges} ranges in {steps}: {copies} copies, {about} {bytes}"));
+        if !self.is_measured {
+            say("no node was asked for sizes, so that and the time count every range as full");
+        }
         let time = humantime::format_duration(Duration::from_secs(self.time_ms.div_ceil(1_000)));
         let held = if self.is_held { ", once `draft cells --resume` is signed" } else { "" };
         say(format_args!("at the charter's rate and pace that takes {time} or more{held}"));

@@ -25,11 +25,14 @@ pub fn check(panel: &mut Panel, was: &Charter, decisions: &[Entry]) -> Result<()
         if behind.is_empty() {
             return Ok(());
         }
+        let has_coordinator = behind.iter().any(|&id| was.role(id) == Some(Role::Coordinator));
+        let caveat = ". The last coordinator can be retired only once `draft add` has brought in another";
         ensure!(
             started.elapsed() < GREETED_WITHIN,
             "these have not reported that they know version {rules} of the rules: {}; start each with this release, \
-             or retire it. The last coordinator can be retired only once `draft add` has brought in another",
-            behind.iter().map(|&id| was.name(id)).collect::<Vec<_>>().join(" ")
+             or retire it{}",
+            behind.iter().map(|&id| was.name(id)).collect::<Vec<_>>().join(" "),
+            if has_coordinator { caveat } else { "" }
         );
         std::thread::sleep(ASK_EVERY);
     }

@@ -9,7 +9,7 @@ use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
 use countersign_rules::{Backlog, Map};
 use countersign_types::order::{Cause, Task};
-use countersign_types::status::{DialStatus, NodeState, NodeStatus};
+use countersign_types::status::{DialStatus, NodeState, NodeStatus, Pause};
 use countersign_types::{Height, ProcessId, Standing};
 use serde::Serialize;
 
@@ -81,7 +81,7 @@ pub fn run(Args { dead, nodes, within, json, access }: Args) -> Result<()> {
     } else if progress.done {
         say(format_args!("done after {}{}", seconds(started.elapsed().as_secs()), progress.shortfall()));
     }
-    ensure!(progress.done, "not done in time: {}; the work goes on, so `wait` again", progress.summary());
+    ensure!(progress.done, "not done in time: {}; {}", progress.summary(), progress.advice(dead));
     Ok(())
 }
 
@@ -153,6 +153,13 @@ impl Progress {
         short.into_iter().filter(|&(count, _)| count > 0).map(describe).collect()
     }
 
+    fn advice(&self, awaits_deaths: bool) -> &'static str {
+        match self.dial.and_then(|dial| dial.pause) {
+            Some(Pause::Held) if !awaits_deaths => "sign `draft cells --resume`, and `wait` again",
+            _ => "the work goes on, so `wait` again",
+        }
+    }
+
     fn summary(&self) -> String {
         let left = self.work().into_iter().filter(|&(count, _)| count > 0);
         let mut parts: Vec<_> = left.map(|(count, what)| format!("{count} {what}")).collect();
@@ -201,6 +208,13 @@ fn an_end_of_the_moves_is_not_passed_off_as_safety() {
     assert_eq!(Progress::default().shortfall(), "");
     let crowded = Progress { short_of_racks: 4, ..Progress::default() };
     assert_eq!(crowded.shortfall(), "; 4 ranges still have two copies in one rack");
+}
+
+#[test]
+fn a_held_dial_is_not_said_to_go_on() {
+    let paused = |pause| Progress { dial: Some(DialStatus { per_mille: 5, pause }), ..Progress::default() };
+    assert!(paused(Some(Pause::Held)).advice(false).contains("--resume"));
+    assert!(paused(Some(Pause::Repair)).advice(false).contains("goes on"));
 }
 
 #[test]
