@@ -8,7 +8,6 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterable
 from typing import Any
 
 from kit import Cluster, Conn, Err, now
@@ -94,14 +93,6 @@ def retry(r: Conn, *w: object, secs: float = 60) -> Any:
     while transient(x := r(*w)) and now() - t < secs:
         time.sleep(0.05)
     return x
-
-
-def loglines(c: Cluster, name: str, levels: Iterable[str] = ("WARN", "ERROR")) -> list[str]:
-    out = []
-    for line in open(c.processes[name]["log"], errors="replace"):
-        if any(f'"{x}"' in line or f'"{x.lower()}"' in line for x in levels):
-            out.append(line.strip()[:400])
-    return out
 
 
 def own_disk(c: Cluster, name: str, mib: int) -> None:
