@@ -1,9 +1,10 @@
 """Steps that start what else a clearing day runs beside its load: snapshots, the feed, a backup and a drill.
 
-The last three control machines run the feeders, the backup and the drill. The approvers have the first four.
+The last control machine runs the drill, and the one before it the backup and the feed's store.
 """
 
 import json
+import os
 import sys
 import threading
 import time
@@ -11,6 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from machine import Machine, in_thread, output
+
+STORE_PORT = 9000
 
 
 class Duties(Machine):
@@ -28,24 +31,31 @@ class Duties(Machine):
 
         self._begin(self.it.router_machines[0], make)
 
-    def feed(self, shares: str) -> None:
-        """SHARES. Turns the feed on, with so many feeders on one machine, and waits for its first beat."""
-        began = self.meet()[0]
-        if self.me == self.it.control_machines[-3]:
-            names = [f"feeder{number}" for number in range(1, int(shares) + 1)]
-            keys = {name: f"--key={self.bed}/keys/{name}.key" for name in names}
-            for name in names:
-                (self.data / f"{name}.toml").write_text(self._run("enrol", "reader", name, keys[name]))
-            self._enact("add", *(self.data / f"{name}.toml" for name in names))
-            self._enact("feeders", *(f"--add={name}" for name in names))
-            for number, name in enumerate(names, 1):
-                own = (keys[name], f"--data-dir={self.data / name}", f"--log-file={self.data / name}.log")
-                common = (f"--charter={self.bed}/charter", f"--to={self.data}/feed", self._encryption())
-                share = f"--share={number}/{shares}"
-                self.spawn(f"product.feeder.{name}", self.program, "feeder", *own, *common, share)
-            while self.status().get("feed_lag_ms") is None and time.time() < began + 40:
-                time.sleep(0.5)
-        self.say(f"the feed began after {self.meet(50)[0] - began:.0f} s")
+    def feed(self) -> None:
+        """Turns the feed on, with its archive in `rclone serve s3`, and waits for its first beat."""
+        began, feeders, store = self.meet()[0], self.it.feeders, self.it.control_machines[-2]
+        os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="not-a-secret")
+        os.environ["SSL_CERT_FILE"] = str(self.bed / "store.pem")
+        if self.me == store:
+            (self.data / "store/feed").mkdir(parents=True)
+            address = f"--addr={self.local if self.it.is_rehearsal else ''}:{STORE_PORT}"
+            words = ("serve", "s3", "--config=/dev/null", address, "--auth-key=test,not-a-secret")
+            tls = (f"--cert={self.bed}/store.pem", f"--key={self.bed}/store.key")
+            self.spawn("product.store", self.kit / "rclone", *words, *tls, self.data / "store")
+        if self.is_last:
+            self._enact("add", *(self.bed / f"{name}.toml" for name in feeders.values()))
+            self._enact("feeders", *(f"--add={name}" for name in feeders.values()))
+        self.meet(30)
+        if name := feeders.get(self.me):
+            self._run("charter", "--fetch", f"--dir={self.bed}")
+            own, share = self.data / name, f"--share={name.removeprefix('feeder')}/{len(feeders)}"
+            files = [f"--key={self.bed}/keys/{name}.key", f"--charter={self.bed}/charter"]
+            files += [f"--data-dir={own}", f"--log-file={own}.log"]
+            place = ("--to=s3://feed/archive", f"--endpoint=https://{self.it.name(store)}:{STORE_PORT}")
+            self.spawn(f"product.{name}", self.program, "feeder", *files, *place, share, self._encryption())
+        while self.is_last and self.status().get("feed_lag_ms") is None and time.time() < began + 25:
+            time.sleep(0.5)
+        self.say(f"the feed began after {self.meet(30)[0] - began:.0f} s")
 
     def backup(self, delay: str, parallel: str) -> None:
         """DELAY:PARALLEL. Begins a backup after so many seconds, beside the next steps."""
@@ -88,8 +98,7 @@ class Duties(Machine):
         return text
 
     def _encryption(self) -> str:
-        key = self._run("key", "identity", self.data / "identity")
-        return f"--encrypt-to={key.split()[-1]}"
+        return f"--encrypt-to={self._run('key', 'identity', self.bed / 'identity').strip()}"
 
     def _enact(self, *change: object) -> None:
         file, bed = self.data / f"change-{change[0]}", self.bed

@@ -19,6 +19,18 @@ from record import Layout
 HERE = Path(__file__).resolve().parent
 
 
+def make_feed_keys(bed: Path, program: Path, it: Layout) -> None:
+    """The feeders' keys and entries, the key of what is archived, and the store's certificate."""
+    for name in it.feeders.values():
+        entry = subprocess.check_output([program, "enrol", "reader", name, f"--key={bed}/keys/{name}.key"])
+        (bed / f"{name}.toml").write_bytes(entry)
+    subprocess.check_output([program, "key", "identity", bed / "identity"])
+    store = f"{'IP' if it.is_rehearsal else 'DNS'}:{it.name(it.control_machines[-2])}"
+    request = "openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=store -keyout store.key -out store.pem"
+    extensions = f"-addext basicConstraints=CA:FALSE -addext subjectAltName={store}"
+    subprocess.run(f"{request} {extensions}".split(), cwd=bed, check=True, capture_output=True)
+
+
 def make_bed(folder: Path, it: Layout, more: list[str]) -> None:
     """With the `testbed` of the build in that folder, so that each build gets its own defaults."""
     # Nodes are dealt to hosts and to racks in turn, so this order gives each machine nodes of one rack.
@@ -42,8 +54,10 @@ def make_bed(folder: Path, it: Layout, more: list[str]) -> None:
         }
         words = [f"--{flag}={value}" for flag, value in flags.items()] + more
         subprocess.run([folder / "countersign", "testbed", *words], check=True, stdout=subprocess.DEVNULL)
+        bed = Path(scratch, "bed")
+        make_feed_keys(bed, folder / "countersign", it)
         with tarfile.open(folder / "bed.tgz", "w:gz") as pack:
-            pack.add(Path(scratch, "bed"), "bed")
+            pack.add(bed, "bed")
 
 
 def main() -> None:
@@ -53,6 +67,7 @@ def main() -> None:
     parser.add_argument("builds", nargs="+", metavar="NAME=PROGRAM", help="the first also makes every load")
     parser.add_argument("--skeleton", type=Path, help="the program of that name, built")
     parser.add_argument("--drill", type=Path, help="the program countersign-drill")
+    parser.add_argument("--rclone", type=Path, help="the program of that name, for the feed's archive")
     parser.add_argument("--testbed", action="append", default=[], metavar="FLAG", help="for that command")
     sizes = {name: value for name, value in asdict(Layout("")).items() if name != "prefix"}
     for name, value in sizes.items():
@@ -64,7 +79,7 @@ def main() -> None:
     (kit / "layout.json").write_text(json.dumps(asdict(layout)))
     for script in (*HERE.glob("*.py"), HERE.parent / "read_back.py", HERE.parent / "snapshot_pause.py"):
         shutil.copy(script, kit)
-    for name in ("skeleton", "drill"):
+    for name in ("skeleton", "drill", "rclone"):
         if program := getattr(options, name):
             shutil.copy(program, kit / name)
     for name, program in (build.split("=", 1) for build in options.builds):

@@ -65,6 +65,11 @@ class Layout:
         return range(self.router_machines.stop, self.router_machines.stop + self.controls)
 
     @property
+    def feeders(self) -> dict[int, str]:
+        """One for each control machine but the approvers' four and the last two."""
+        return {machine: f"feeder{n}" for n, machine in enumerate(self.control_machines[4:-2], 1)}
+
+    @property
     def machines(self) -> range:
         return range(self.control_machines.stop)
 
