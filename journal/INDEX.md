@@ -117,6 +117,7 @@
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
 - [Convoys for contested keys](decisions/convoys.md). On 450 nodes, reads of the few busiest keys were asked up to eight times, and their nodes set the peak. They now take the log, one request at a time. The peak rose by 13%. On one machine that cost 18%, so a convoy now begins only after a slow read.
 - [Prefetches that the processor drops](decisions/dropped-prefetches.md). Our bursts of prefetches mostly did nothing. A node now asks for each copy a few calls ahead, in four steps.
+- [Feeders of a large map](decisions/feeders-of-a-large-map.md). On 450 nodes the feed archived no loaded beat at all: each late answer had the feeder work out its coverage again, which made the other answers later. Its waits now grow with the map.
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
 - [The stalls under `realistic`](decisions/first-touches.md). Four in five long turns were a loop's first use of a huge page. Another thread now comes first for every size of block, in routers too.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.

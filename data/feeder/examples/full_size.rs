@@ -1,7 +1,9 @@
-//! Times a feeder's own work for each beat of a cluster with 450 nodes and 180,000 ranges. The nodes' answers are made up.
+//! Times a feeder's own work for each beat of a cluster with 450 nodes and 180,000 ranges. The nodes' answers are made up,
+//! and come no faster than a link brings them. The feeder's clock counts the time that its turns take.
 //!
 //! Usage: `full_size [RECORDS_PER_BEAT [SHARES]]`
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use countersign_chain::Start;
@@ -10,16 +12,16 @@ use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_rules::Map;
 use countersign_testbed::{self as testbed, Testbed};
-use countersign_types::feed::{Beat, Change, Share, Stamp, Tape, first_beat};
+use countersign_types::feed::{Beat, Change, Share, Stamp, Tape};
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::feed::{Custody, Due, FeedMessage, Offer, Row, Standing, Stretch};
-use countersign_types::{Machine, Message, Now, Outbox, ProcessId, RangeId, Role};
+use countersign_types::{Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, codec};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const RANGES: u64 = 180_000;
-const BEATS: Beat = 5;
+const BEATS: usize = 5;
+const PATIENCE_MS: Millis = 30_000;
 
 struct Nodes {
     map: Map,
@@ -29,8 +31,9 @@ struct Nodes {
 impl Nodes {
     /// The records are dealt out to the ranges in turn.
     fn stamps(&self, range: RangeId, beat: Beat) -> impl Iterator<Item = Stamp> {
-        let first = u64::from(range.0) * 7_919 % RANGES;
-        (first..self.records).step_by(RANGES as usize).map(move |at| Stamp { beat, count: at + 1 })
+        let ranges = self.map.range_count();
+        let first = u64::from(range.0) * 7_919 % ranges as u64;
+        (first..self.records).step_by(ranges).map(move |at| Stamp { beat, count: at + 1 })
     }
 
     fn answer(&self, node: ProcessId, question: FeedMessage) -> Option<FeedMessage> {
@@ -80,57 +83,106 @@ impl Nodes {
     }
 }
 
-fn main() {
-    let argument =
-        |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("it is a number"));
-    let mut genesis = testbed::genesis(450, 15, RANGES as usize);
-    let id = ProcessId(genesis.charter.members.len() as u16);
-    genesis.charter.members.push(testbed::member("feeder".into(), Role::Reader, String::new()));
-    let (keys, mut now) = (Testbed::from_genesis(&genesis), Now::default());
-    let start = Start::at_genesis(keys.identity(id), &genesis.into(), 0);
-    let router = Router::open(start, Box::new(MemoryDisk::default().files()), now).expect("it is new");
-    let mut feeder = Feeder::new(router, Share { index: 0, count: argument(2, 3) }, None, 1_000);
-    let (nodes, mut spent, mut bytes) =
-        (Nodes { map: keys.map, records: argument(1, 300_000).into() }, Duration::ZERO, 0);
-    let (mut answers, mut records) = (Vec::<(_, Message)>::new(), 0);
-    loop {
-        let (began, mut out) = (Instant::now(), Outbox::default());
-        now.steady_ms += TICK_MS;
-        answers.drain(..).for_each(|(from, answer)| feeder.handle_message(now, from, answer, &mut out));
-        feeder.handle_tick(now, &mut out);
-        feeder.flush(now, &mut out).expect("its disk is in memory");
-        spent += began.elapsed();
-        while let Some(event) = feeder.poll() {
-            let mut cost = || {
-                format!(
-                    "{} ms and {} MB",
-                    std::mem::take(&mut spent).as_millis(),
-                    std::mem::take(&mut bytes) / 1_000_000
-                )
-            };
-            match event {
-                Event::Cut(cut) => print!("beat {}: its cut took {}, ", cut.beat, cost()),
-                Event::Rival(_) => unreachable!("no node names one"),
-                Event::Records(more) => records += more.len(),
-                Event::End { cut, gaps } => {
-                    println!(
-                        "and {} records {}, with {} gaps",
-                        std::mem::take(&mut records),
-                        cost(),
-                        gaps.len()
-                    );
-                    if cut.beat == first_beat(&feeder.router.log().identity().cluster) + BEATS - 1 {
-                        return;
+struct Run {
+    nodes: usize,
+    ranges: usize,
+    records: u64,
+    shares: u32,
+    /// What the feeder is given in each turn.
+    turn_bytes: usize,
+    is_timed: bool,
+}
+
+/// What was done from the end of one beat to that of the next.
+#[derive(Debug, Default)]
+struct Cost {
+    elapsed_ms: Millis,
+    spent: Duration,
+    bytes: usize,
+    first_pages: usize,
+    unheard: usize,
+    records: usize,
+    gaps: usize,
+}
+
+impl Run {
+    /// Has fewer than [`BEATS`] if the feed stalls.
+    fn costs(&self) -> Vec<Cost> {
+        let mut genesis = testbed::genesis(self.nodes, 15, self.ranges);
+        let id = ProcessId(genesis.charter.members.len() as u16);
+        genesis.charter.members.push(testbed::member("feeder".into(), Role::Reader, String::new()));
+        let (keys, mut now) = (Testbed::from_genesis(&genesis), Now::default());
+        let start = Start::at_genesis(keys.identity(id), &genesis.into(), 0);
+        let router = Router::open(start, Box::new(MemoryDisk::default().files()), now).expect("it is new");
+        let mut feeder = Feeder::new(router, Share { index: 0, count: self.shares }, None, 1_000);
+        let nodes = Nodes { map: keys.map, records: self.records };
+        let (mut costs, mut cost) = (Vec::new(), Cost::default());
+        let mut answers = VecDeque::<(Peer, u64, Vec<u8>)>::new();
+        while costs.len() < BEATS && cost.elapsed_ms < PATIENCE_MS {
+            let (began, mut out, limit) = (Instant::now(), Outbox::default(), cost.bytes + self.turn_bytes);
+            while let Some((from, _, answer)) = answers.pop_front_if(|_| cost.bytes < limit) {
+                cost.bytes += answer.len();
+                let answer = codec::decode(&answer).expect("it was encoded here");
+                feeder.handle_message(now, from, answer, &mut out);
+            }
+            feeder.handle_tick(now, &mut out);
+            feeder.flush(now, &mut out).expect("its disk is in memory");
+            let took_ms = TICK_MS.max(if self.is_timed { began.elapsed().as_millis() as Millis } else { 0 });
+            cost.spent += began.elapsed();
+            cost.elapsed_ms += took_ms;
+            now.steady_ms += took_ms;
+            while let Some(event) = feeder.poll() {
+                match event {
+                    Event::Cut(_) => {}
+                    Event::Rival(_) => unreachable!("no node names one"),
+                    Event::Records(more) => cost.records += more.len(),
+                    Event::End { cut, gaps } => {
+                        let unheard = cut.unheard().count();
+                        costs.push(Cost { gaps: gaps.len(), unheard, ..std::mem::take(&mut cost) });
                     }
                 }
             }
+            for (to, message) in out.messages {
+                let Message::Feed(question) = message else { continue };
+                let (nonce, is_page) = match &question {
+                    FeedMessage::AskRows(ask) => (ask.nonce, true),
+                    FeedMessage::Close(close) => (close.nonce, false),
+                    _ => continue,
+                };
+                if answers.iter().all(|(from, own, _)| (*from, *own) != (to, nonce))
+                    && let Some(answer) = nodes.answer(to.id, question)
+                {
+                    cost.first_pages += usize::from(is_page);
+                    // A link is read to its end when its turn comes.
+                    let place = answers.iter().rposition(|(from, ..)| *from == to);
+                    let answer = (to, nonce, codec::encode(&Message::from(answer)).to_vec());
+                    answers.insert(place.map_or(answers.len(), |it| it + 1), answer);
+                }
+            }
         }
-        for (to, message) in out.messages {
-            let Message::Feed(question) = message else { continue };
-            let Some(answer) = nodes.answer(to.id, question) else { continue };
-            let encoded = countersign_types::codec::encode(&Message::from(answer));
-            bytes += encoded.len();
-            answers.push((to, countersign_types::codec::decode(&encoded).expect("it was encoded here")));
-        }
+        costs
     }
+}
+
+fn main() {
+    let argument =
+        |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("it is a number"));
+    let (records, shares) = (argument(1, 300_000).into(), argument(2, 3));
+    let costs =
+        Run { nodes: 450, ranges: 180_000, records, shares, turn_bytes: 2 << 20, is_timed: true }.costs();
+    for Cost { elapsed_ms, spent, bytes, first_pages, unheard, records, gaps } in &costs {
+        print!("{records} records and {gaps} gaps after {elapsed_ms} ms: {spent:.2?} of work, ");
+        println!("{} MB, {first_pages} first pages, {unheard} nodes unheard", bytes / 1_000_000);
+    }
+    println!("{} of {BEATS} beats were gathered", costs.len());
+}
+
+#[test]
+fn nodes_whose_answers_queue_at_a_large_clusters_feeder_are_all_heard_and_asked_once() {
+    let run = Run { nodes: 22, ranges: 60_000, records: 1_000, shares: 1, turn_bytes: 1, is_timed: false };
+    let costs = run.costs();
+    let last = costs.get(BEATS - 1).expect("the feed goes on");
+    assert_eq!((last.records, last.gaps, last.unheard), (1_000, 0, 0), "{costs:?}");
+    let asked: usize = costs.iter().map(|it| it.first_pages).sum();
+    assert!(asked <= BEATS * run.nodes, "{costs:?}");
 }

@@ -57,6 +57,8 @@ pub struct Closing {
     /// The highest beat among the stamps that majorities have applied.
     pub highest: Beat,
     begun_ms: Millis,
+    /// How many nodes it has heard, and since when.
+    heard: (usize, Millis),
     /// It has stopped waiting for nodes that have not answered.
     has_listened: bool,
     listened_ms: Millis,
@@ -138,6 +140,7 @@ impl Closing {
             pulse,
             last,
             begun_ms: now.steady_ms,
+            heard: (0, now.steady_ms),
             has_listened: false,
             listened_ms: now.steady_ms,
             has_news: true,
@@ -177,7 +180,11 @@ impl Closing {
     pub fn review(&mut self, map: &Map, now: Now) -> Option<Cut> {
         if !self.has_listened {
             self.listened_ms = now.steady_ms;
-            self.has_listened = now.steady_ms - self.begun_ms >= HEARING_MS
+            if self.heard.0 < self.cut.witnesses.len() {
+                self.heard = (self.cut.witnesses.len(), now.steady_ms);
+            }
+            let is_quiet = now.steady_ms - self.heard.1 >= queueing_ms(map);
+            self.has_listened = (is_quiet && now.steady_ms - self.begun_ms >= HEARING_MS)
                 || self.witnesses.iter().all(|(&node, it)| it.is_heard || it.is_down || map.is_dead(node));
         }
         if !self.has_listened || !std::mem::take(&mut self.has_news) {

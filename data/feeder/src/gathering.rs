@@ -43,6 +43,7 @@ struct Source {
     asked: (Place, bool),
     stream: Option<Stream>,
     is_down: bool,
+    has_answered: bool,
     /// When it may next be asked for a first page, and how often it has been. Each one has the coverage worked out again.
     renews_at_ms: Millis,
     renewals: u32,
@@ -65,6 +66,10 @@ pub struct Gathering {
     sources: BTreeMap<ProcessId, Source>,
     /// `None` while it is out of date.
     coverage: Option<Coverage>,
+    /// When it may next be worked out.
+    covers_at_ms: Millis,
+    /// A node has sent its first page since. The coverage still holds, but lacks that witness.
+    has_newcomer: bool,
     undecided: BTreeMap<Place, Versions>,
     /// Every place through this one is decided.
     decided: Place,
@@ -73,6 +78,8 @@ pub struct Gathering {
     /// The keys for which no further page can help, since too few nodes have their records or agree on them.
     troubled: Vec<Span>,
     begun_ms: Millis,
+    /// When some node last answered for the first time.
+    heard_ms: Millis,
     advanced_ms: Millis,
     /// The last time at which it had no trouble, or an answer or a copy was on its way that might end the trouble.
     hoped_ms: Millis,
@@ -98,11 +105,14 @@ impl Gathering {
             is_idle,
             sources: BTreeMap::new(),
             coverage: None,
+            covers_at_ms: now_ms,
+            has_newcomer: false,
             undecided: BTreeMap::new(),
             decided: Place::default(),
             needed: Reach::Through(Place::default()),
             troubled: Vec::new(),
             begun_ms: now_ms,
+            heard_ms: now_ms,
             advanced_ms: now_ms,
             hoped_ms: now_ms,
             hears_outsiders: false,
@@ -126,8 +136,11 @@ impl Gathering {
 
     /// Returns how long the page took, if it was asked for.
     pub fn handle(&mut self, node: ProcessId, nonce: u64, page: Page, now_ms: Millis) -> Option<Millis> {
-        let line = &mut self.sources.get_mut(&node)?.line;
+        let Source { line, has_answered, .. } = self.sources.get_mut(&node)?;
         let took_ms = line.take_answer(nonce).then(|| line.age_ms(now_ms))?;
+        if !std::mem::replace(has_answered, true) {
+            self.heard_ms = now_ms;
+        }
         self.add(node, page);
         Some(took_ms)
     }
@@ -145,8 +158,9 @@ impl Gathering {
             rows.views::<Row<InPlace>>().map(|(_, it)| it.len()).sum::<usize>() == rows.bytes().len();
         match &mut source.stream {
             _ if *is_first && is_legible => {
+                self.has_newcomer |= source.stream.is_none();
                 self.coverage.take_if(|_| {
-                    source.stream.as_ref().is_none_or(|it| it.stretches.bytes() != stretches.bytes())
+                    source.stream.as_ref().is_some_and(|it| it.stretches.bytes() != stretches.bytes())
                 });
                 if source.stream.replace(Stream { tenure, stretches, reach: reach.clone() }).is_some() {
                     retract(&mut self.undecided, node);
@@ -186,13 +200,19 @@ impl Gathering {
             (source.stream, self.coverage) = (None, None);
             retract(&mut self.undecided, node);
         }
-        if self.is_idle || self.awaits_first_pages(now_ms) {
+        if self.is_idle || self.awaits_first_pages(map, now_ms) {
             return self.is_idle;
         }
-        if !self.hears_outsiders && !self.troubled.is_empty() && now_ms - self.advanced_ms >= RENEW_MS {
+        if !self.hears_outsiders && !self.troubled.is_empty() && now_ms - self.advanced_ms >= renew_ms(map) {
             (self.hears_outsiders, self.coverage) = (true, None);
         }
+        let may_cover = now_ms >= self.covers_at_ms;
+        self.coverage.take_if(|_| self.has_newcomer && (may_cover || !self.troubled.is_empty()));
+        if self.coverage.is_none() && !may_cover {
+            return false;
+        }
         let coverage = self.coverage.take().unwrap_or_else(|| {
+            (self.covers_at_ms, self.has_newcomer) = (now_ms + queueing_ms(map), false);
             let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
             Coverage::new(
                 wanted(&self.last, &self.cut),
@@ -229,11 +249,11 @@ impl Gathering {
     }
 
     /// Working out the coverage is dear, so it is not done for each node that answers.
-    fn awaits_first_pages(&self, now_ms: Millis) -> bool {
+    fn awaits_first_pages(&self, map: &Map, now_ms: Millis) -> bool {
         let is_awaited = |(node, it): (_, &Source)| {
             it.stream.is_none() && !it.is_down && !self.cut.unheard.contains_key(node)
         };
-        now_ms - self.begun_ms < HEARING_MS
+        (now_ms - self.begun_ms < HEARING_MS || now_ms - self.heard_ms < queueing_ms(map))
             && (self.sources.is_empty() || self.sources.iter().any(is_awaited))
     }
 
@@ -323,7 +343,7 @@ impl Gathering {
                 _ if source.line.is_overdue(now_ms) => source.asked.clone(),
                 _ if source.line.is_waiting() => continue,
                 None if may_renew(0) => (self.decided.clone(), true),
-                _ if is_behind && may_renew(if self.troubled.is_empty() { RENEW_MS } else { 0 }) => {
+                _ if is_behind && may_renew(if self.troubled.is_empty() { renew_ms(map) } else { 0 }) => {
                     (self.decided.clone(), true)
                 }
                 Some(reach @ Reach::Through(last)) if *reach <= self.needed => {

@@ -1,5 +1,6 @@
 //! The feeder's bounds, each with its reason.
 
+use countersign_rules::Map;
 use countersign_types::Millis;
 
 /// How long a beat waits for a node that does not answer. Leaving one out costs some safety only in a range that also has
@@ -38,6 +39,12 @@ pub const GAP_BESIDE_DEAD_MS: Millis = 60_000;
 /// Both, for the beats that have queued behind such a wait. They would otherwise each wait as long again for the same nodes.
 pub const NEXT_GAP_MS: Millis = 2_000;
 
+/// How long answers may queue while the feeder goes through every node's list: 0.9 s at 180,000 ranges, or about three passes.
+/// A beat waits as long after the last new node that it has heard, and works out its coverage no more often.
+pub fn queueing_ms(map: &Map) -> Millis {
+    3 * (map.range_count() as Millis / 600)
+}
+
 /// How long to wait between questions about trouble of this age.
 pub fn again_ms(age_ms: Millis) -> Millis {
     (age_ms / 4).clamp(AGAIN_MS, MAX_AGAIN_MS)
@@ -55,8 +62,12 @@ pub const MAX_GAPS: usize = 64;
 /// A node that is never heard in time must still drop its records some day. Its peers tell it of each beat, so what it filed this
 /// many beats ago lies within the cut.
 pub const UNHEARD_BEATS: u64 = 8;
+
 /// During a long beat, a copy that was behind is asked this often whether it has caught up. One of the others may fail.
-pub const RENEW_MS: Millis = 1_000;
+pub fn renew_ms(map: &Map) -> Millis {
+    1_000 + 3 * queueing_ms(map)
+}
+
 /// A beat ends early once the busiest node should have this much of it, if the one before is archived. That fits in the
 /// smallest node's memory for records, and leaves little for its checkpoints to write.
 pub const NODE_BEAT_BYTES: u64 = 8 << 20;
