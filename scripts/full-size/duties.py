@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from machine import Machine, in_thread, output
@@ -57,15 +58,16 @@ class Duties(Machine):
             time.sleep(0.5)
         self.say(f"the feed began after {self.meet(30)[0] - began:.0f} s")
 
-    def backup(self, delay: str, parallel: str) -> None:
-        """DELAY:PARALLEL. Begins a backup after so many seconds, beside the next steps."""
+    def backup(self, delay: str, shares: str) -> None:
+        """DELAY:SHARES. Begins a backup after so many seconds, beside the next steps."""
 
-        def make() -> None:
-            flags = (f"--to={self.data}/backup", f"--parallel={parallel}", self._encryption())
+        def make(share: str) -> None:
+            flags = (f"--to={self.data}/backup", f"--share={share}", "--parallel=256", self._encryption())
             time.sleep(int(delay))
-            self._attend("backup", self.program, "backup", "create", *flags)
+            self._attend(f"backup {share}", self.program, "backup", "create", *flags)
 
-        self._begin(self.it.control_machines[-2], make)
+        for number in range(1, int(shares) + 1):
+            self._begin(self.it.control_machines[-2], partial(make, f"{number}/{shares}"))
 
     def drill(self, name: str) -> None:
         """NAME. That drill attacks once the repair of the next `loss` has begun."""
