@@ -2,7 +2,7 @@
 
 use countersign_types::charter::RulesVersion;
 use countersign_types::disk::{Space, Store};
-use countersign_types::wire::image::{ImageNote, Piece};
+use countersign_types::wire::image::{ImageNote, Offer, Piece};
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
@@ -279,6 +279,24 @@ fn a_large_image_replaces_the_rows_that_an_earlier_copy_has_left_and_keeps_them(
 }
 
 /// A voter that needs an image asks the destination too, which then asks for one itself.
+#[test]
+fn an_offer_that_its_manifest_has_overtaken_costs_no_second_round() {
+    let (mut cluster, spare) = with_pieces(RulesVersion::V6, 3);
+    cluster.lose(|sent| piece(sent).is_some());
+    cluster.run_until("the first piece was sent", |it| !it.lost.is_empty());
+    let is_early = |body: &Body| {
+        matches!(body, Body::Image(ImageNote::Offer { offer: Offer::Waiting | Offer::Hashing, .. }))
+    };
+    let offers = cluster.history.iter().filter(|it| it.to == spare && bodies(it).iter().any(is_early));
+    let (offers, first) = (Vec::from_iter(offers.cloned()), cluster.lost.remove(0));
+    assert!(!offers.is_empty());
+    let nonce = piece(&first).unwrap().nonce;
+    cluster.heal();
+    cluster.deliver_again(&[offers, vec![first]].concat());
+    assert_repaired(&mut cluster, spare);
+    assert!(cluster.history.iter().filter_map(piece).all(|it| it.nonce == nonce), "it began again");
+}
+
 #[test]
 fn nothing_is_streamed_to_a_destination_whose_move_has_yet_to_begin() {
     let mut cluster = Cluster::new(4, 1);

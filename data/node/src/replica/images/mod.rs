@@ -320,7 +320,10 @@ impl Images {
             }
             Stage::Pulling(round, receiver) if round.hold.nonce == nonce && round.asks(from) => {
                 receiver.note_offer(from, offer);
-                if offer != Offer::Refused {
+                // One that the holder's manifest has overtaken would undo the agreement.
+                let is_overtaken = matches!(offer, Offer::Waiting | Offer::Hashing)
+                    && matches!(round.offer_of(from), Offer::Manifest(_));
+                if offer != Offer::Refused && !is_overtaken {
                     round.note_offer(from, commit, offer, turn.env)
                 }
             }
