@@ -69,6 +69,9 @@ impl World<'_> {
                     {
                         self.note_manifest(from, nonce);
                     }
+                    if let Body::Image(ImageNote::Hold(hold)) = &note.body {
+                        self.note_round(hold.nonce);
+                    }
                     self.check_note(from, &note)?;
                 }
                 Ok(())
@@ -77,6 +80,8 @@ impl World<'_> {
                 self.ranges.note_delicate(from);
                 if piece.summary.is_some() {
                     self.note_first_piece_sent(piece.nonce);
+                } else {
+                    self.note_later_piece_sent(piece.nonce);
                 }
                 Ok(())
             }

@@ -1,6 +1,6 @@
 //! A repair takes one transfer, however busy its range is, unless something fails meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_node::{CopyView, Options};
 use countersign_types::wire::image::Piece;
@@ -35,6 +35,10 @@ pub struct Transfers {
     arrived: Vec<(ProcessId, RangeId, u64, bool)>,
     /// The same as `open`, for those that have been given the first piece of a stream, with its round.
     streams: BTreeMap<(ProcessId, RangeId), (u64, Begun)>,
+    /// The rounds that a copy asked for in a storm, which may have cost them a holder before their first piece.
+    stormy: BTreeSet<u64>,
+    /// The rounds in which a second piece was sent. A first one may reach a copy that has ended its round already.
+    continued: BTreeSet<u64>,
 }
 
 impl Transfers {
@@ -46,6 +50,14 @@ impl Transfers {
 }
 
 impl World<'_> {
+    pub fn note_round(&mut self, nonce: u64) {
+        self.transfers.stormy.extend(self.harm.storming.then_some(nonce));
+    }
+
+    pub fn note_later_piece_sent(&mut self, nonce: u64) {
+        self.transfers.continued.insert(nonce);
+    }
+
     pub fn note_manifest(&mut self, holder: ProcessId, nonce: u64) {
         let life = self.process(holder).life;
         self.transfers.held.entry((nonce, holder)).or_insert(life);
@@ -67,7 +79,7 @@ impl World<'_> {
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
-        let (Transfers { sent, held, offered, open, arrived, streams }, processes) =
+        let (Transfers { sent, held, offered, open, arrived, streams, stormy, continued }, processes) =
             (&mut self.transfers, &self.processes);
         let arrived = Vec::from_iter(arrived.extract_if(.., |(at, ..)| *at == node));
         let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
@@ -99,11 +111,11 @@ impl World<'_> {
         };
         for (_, range, nonce, is_streamed) in arrived {
             let Some(begun) = copy(range).and_then(|copy| basis(range, nonce, copy)) else { continue };
-            let earlier = streams.remove(&(node, range));
+            let earlier = streams.remove(&(node, range)).filter(|(round, _)| continued.contains(round));
             if earlier.is_some_and(|(round, earlier)| round != nonce && earlier == begun) {
                 self.tally.add("streams thrown away in a calm", 1);
             }
-            if is_streamed {
+            if is_streamed && !stormy.contains(&nonce) {
                 self.tally.add("streams begun in a calm", 1);
                 streams.insert((node, range), (nonce, begun));
             }
