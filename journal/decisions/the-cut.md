@@ -60,7 +60,7 @@ safe against crashes and altered data, and a leader that runs a hostile program 
 followers to refuse an opening entry for which they have no mark, at the cost of more failed attempts. [A later design](an-id-that-proves-its-moment.md) needs neither.
 
 **Checks.** In the simulator, a client steps round a ring of counters in different ranges through different routers, and every snapshot must hold a
-whole number of steps. The planted bugs `open-after-change` and `resume-at-once` show that it would notice. `scenarios/cuts.rs` takes a range through
+whole number of steps. The planted bug `open-after-change` shows that it would notice, in the mode `unsigned`. `scenarios/cuts.rs` takes a range through
 a failover, a split and a late resume between the moment and its entry.
 
 ## Keeping the moment

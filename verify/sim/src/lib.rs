@@ -92,6 +92,8 @@ pub enum Mode {
     Sectors,
     /// As the first, but clients also send pipelines of RESP.
     Resp,
+    /// As the first, but operators have not signed the upgrade, so the last release's rules hold.
+    Unsigned,
     /// Under steady load, nodes are starved, stutter or sync slowly, and a rack may be lost besides. No request may fail.
     Slow,
 }

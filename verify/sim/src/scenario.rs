@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use countersign_node::Options;
 use countersign_types::{
-    Bytes, Charter, Genesis, Hash, Identity, Limits, Member, ProcessId, Role, SecretKey, Standing,
+    Bytes, Charter, Genesis, Hash, Identity, Limits, Member, ProcessId, Role, RulesVersion, SecretKey,
+    Standing,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -123,6 +124,15 @@ impl Scenario {
             lying_node: None,
             faulty_approver: approver,
         }
+    }
+
+    /// UNTIL-SIGNED: a cluster under the last release's rules, which know no cells.
+    pub fn draw_unsigned(random: &mut Random, feeders: usize, _in_cells: bool) -> Self {
+        let mut scenario = Self::draw(random, feeders, false);
+        let charter = &mut Arc::make_mut(&mut scenario.genesis).charter;
+        (charter.rules, charter.seventh) = (RulesVersion::V6, Default::default());
+        scenario.identities.iter_mut().for_each(|it| it.cluster = scenario.genesis.cluster());
+        scenario
     }
 
     pub fn with_role(&self, role: Role) -> Vec<ProcessId> {

@@ -135,6 +135,7 @@ impl<'a> World<'a> {
             Mode::Sites => Scenario::draw_for_sites,
             Mode::Dial => Scenario::draw_for_dial,
             Mode::Slow => Scenario::draw_for_slowness,
+            Mode::Unsigned => Scenario::draw_unsigned,
             _ => Scenario::draw,
         };
         let mut scenario = draw(&mut random, feeders, crate::SEEDS_IN_CELLS.contains(&seed));

@@ -51,6 +51,11 @@ fn they_hold_for_more_seeds_beside_those() {
 }
 
 #[test]
+fn they_hold_until_the_upgrade_is_signed() {
+    assert!(run_all(Mode::Unsigned, 0..8).count("cluster snapshots read") > 0);
+}
+
+#[test]
 fn no_starved_or_stuttering_node_fails_a_request_and_no_slow_disk_stops_a_repair() {
     assert_eq!(run_all(Mode::Slow, 0..8).count("slow spells endured"), 8);
 }
