@@ -42,7 +42,8 @@ impl Teller {
     pub fn call(&mut self, words: &str) -> Reply {
         let words: Vec<_> = words.split(' ').collect();
         eventually("a command is answered", || match self.client.call(&words) {
-            Ok(reply) if !reply.is_unavailable() => Ok(reply),
+            // A `RANGE` that runs out of time can also get `PARTIAL`.
+            Ok(reply) if !reply.is_unavailable() && reply.error_code() != Some("PARTIAL") => Ok(reply),
             failed => {
                 self.next_router();
                 Err(format!("{words:?} got {failed:?}"))
