@@ -28,7 +28,7 @@ It tried no standby, site or fault, and the load was 150 requests a second. Its 
 
 ## Tests that changed
 
-A reader went through those that had changed by the end of the main work. It put two tests of snapshots back under the newest rules. These are looser, or not shown to be as strict:
+A reader went through those that had changed by the end of the main work. It put two tests of snapshots back under the newest rules. These are looser, or not shown to be as strict: ([Some were restored later.](checks-that-failed-by-chance.md))
 
 - `resumed-restore-keeps-damaged-rows.py` holds with its bug planted. A Rust test catches that bug.
 - The simulator no longer makes the snapshots of a cluster that has not signed the upgrade.
