@@ -1,6 +1,6 @@
 # Payments before batch jobs
 
-> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Beside wide reads, loads and postings, payments' p99 now less than doubles. **Beside wide transactions it was 2.3 to 2.6 s in 6 of 14 runs, which is worse than with no mark.**
+> **Routers and commands.** A background transaction gives single locks back to whoever waits, and its steps trickle. Beside wide transactions, reads, loads and postings, payments' p99 now at most about doubles. Two jobs of one age once held them up for 2.5 s.
 
 ## The problem
 
@@ -100,4 +100,41 @@ The figures above for the finished design were of one run each. These are of `sc
 | Wide reads, on the same router; on another | | 13; 13 | 14, twice |
 | A bulk load; postings | | 11; 11 | |
 
-No payment failed. In each bold run some of the job's transactions were refused, so we suspect that a job and payments wait for each other until the job's time is up. **That is not traced.** The median stays near 5 ms, where an unmarked job takes it to 38 to 64.
+No payment failed. In each bold run some of the job's transactions were refused, so we suspected that a job and payments wait for each other until the job's time is up. The median stays near 5 ms, where an unmarked job takes it to 38 to 64.
+
+## Two jobs of one age
+
+That guess was wrong, and reading the queues for a deadlock found none. Nor did 26 seeded runs of the model, at up to four times its rate: it had a job on one router at a time. What told was to print each transaction that had gathered for half a second, on real processes at 1,000 payments a second. Two threads' transactions had the same age and were both firm, **after 3,900 passes**.
+
+An age is the date in milliseconds, and a count within the driver. So two threads that begin in the same millisecond get the same one. The nodes break that tie by the driver, but a holder gave way to any waiter that was no younger. Each gave back what the other wanted until their time was up. Being firm, neither gave anything to a payment.
+
+| Option | Verdict |
+|---|---|
+| Give way only to a strictly older one | The two would then wait for each other for ever, since a yielding lock has no one resolved |
+| Random low bits in an age | One pair in a thousand would still tie |
+| The waiter's driver in `Wanted` | Exact, but it changes a message |
+| **The node adds a microsecond to a waiter that loses the tie** | Chosen. It is as exact, and the node knows both drivers |
+
+Four more faults were of its kind, where a holder and a queue disagree on who goes first:
+
+| Fault | Now | Its test in `transactions/background.rs` |
+|---|---|---|
+| The tie | As above | `of_two_background_transactions_of_one_age_only_one_gives_way`. With the fault, each gave back 38 locks, though it takes only 20 |
+| A payment that queued behind a second job's lock was never reported to the holder | It is | `a_payment_takes_a_background_lock_though_another_job_has_long_queued_for_it` |
+| When a lock was granted, only the first waiter was tried again and reported | The trial goes on past jobs | `a_payment_takes_a_background_lock_that_was_granted_while_it_queued_behind_another_job` |
+| A firm one gave way to an older one that yields, which also gave way to it | It keeps its locks | None. It was found by reading |
+| A firm lock's mark counted as part of its age, so it arrived as the youngest | It arrives by its age | The same |
+
+Each of the three tests fails with its own fault alone. In the model with jobs on both routers, p99 is 9 ms and 47 transactions commit. With only the tie put back 36 do, and each other fault alone changes nothing there. With all five, two simulated seconds had not ended after 500 real ones on a crowded machine.
+
+`scripts/batch-jobs --seconds 6` on 32 quiet cores, with the builds in turns, three times. Each time has three runs of each job.
+
+| Payments' p99, ms | Before | After |
+|---|---|---|
+| Alone | 6.4; 5.3; 6.2 | 5.9; 5.4; 6.1 |
+| Transactions of 500, on the same router | 16, 19, **1,364;** 580, **2,277,** 197; 217, 245, 785 | 9.4, 10.7, 9.2; 10.5, 9.9, 9.6; 10.1, 11.1, 10.2 |
+| On another | **2,379,** 156, 9.7; 791, **2,756,** 9.6; **1,822, 2,294, 2,660** | 9.8, 9.4, 10.2; 10.9, 11.1, 9.6; 10.5, 9.9, 10.3 |
+| The worst p99.9 | 2,934 | 22 |
+| The job's transactions a second | 5 to 16, and 24 refused | 14 to 18, and none refused |
+
+So 16 of the 18 runs are within twice the p99 alone, and two are at 2.02 and 2.06 times. No payment failed, where one had before. The limit is one commit more, which is about 3.5 ms here. The five changes were not timed apart on real processes.
