@@ -85,10 +85,18 @@ pub const LINKS_PER_GAP_MS: usize = 10;
 pub const GAP_ROUND_TRIPS: Millis = 2;
 /// A lease is renewed 75 ms before its end, and the request and its answer should fit in that.
 pub const MOST_GAP_MS: Millis = 40;
+/// The longest gap while a loop has up to so many busy links of a kind. With more it grows, so that their packets do not.
+pub struct Gap {
+    pub most_ms: Millis,
+    pub links: u64,
+}
 /// Between an origin and a forwarder. Each pair of routers has two such links, which are most of their machines' packets.
-pub const MOST_ROUTERS_GAP_MS: Millis = 8;
+pub const ROUTERS_GAP: Gap = Gap { most_ms: 8, links: 30 };
 /// Between a forwarder and a node. It is just under a full round, in which a node may write twice.
-pub const MOST_CELL_GAP_MS: Millis = 3;
+pub const CELL_GAP: Gap = Gap { most_ms: 3, links: 16 };
+/// Both grow with the round trip from here on, which is further than sites are apart. A machine whose network is full then
+/// sends less, and not more.
+pub const QUEUED_ROUND_TRIP_MS: Millis = 40;
 /// A link with this much to send gains nothing by waiting for more.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// One write in this many carries a probe, whose answer times the round trip.

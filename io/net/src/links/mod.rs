@@ -298,7 +298,7 @@ impl Links {
     /// Acts on deadlines, and keeps the memory of all links within its bound.
     pub fn sweep(&mut self) {
         // A node's answers already come in the router's lots, and its links to other nodes are too cold to gather.
-        self.spacing.sweep(if self.listens { 0 } else { self.routes.len() });
+        self.spacing.sweep(if self.listens { 0 } else { self.routes.len() }, self.steady_ms);
         self.spare_descriptors = descriptors::spare_beyond(self.needed_descriptors);
         let now = self.now;
         let is_due = |link: &Link| link.deadline.map_or(link.is_idle_guest(now), |deadline| now >= deadline);

@@ -4,7 +4,8 @@
 //! does. The round trip grows when any of those is full, and so the gap grows just when fewer packets help. An idle link is
 //! never held up. `journal/decisions/cold-links.md` has the figures.
 //!
-//! Links to and from forwarders are few, but each has something to send in every turn. They keep one round trip apart.
+//! Links to and from forwarders are few, but each has something to send in every turn. They keep one round trip apart,
+//! up to a bound that holds a loop to the same packets however many of them it has.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -48,13 +49,17 @@ pub(crate) struct Spacing {
     round_trip_ms: Millis,
     is_timed_lately: bool,
     most_gap_ms: Millis,
+    /// When it last swept, and the links with envelopes that have written since, and that had by then: to routers, and others.
+    swept_ms: Millis,
+    busy_links: [[u64; 2]; 2],
     writes: u32,
     waiting: BinaryHeap<Reverse<(Millis, Slot)>>,
 }
 
 impl Spacing {
     /// A process that writes too little to time a round trip between two sweeps has nothing to save.
-    pub fn sweep(&mut self, links: usize) {
+    pub fn sweep(&mut self, links: usize, now_ms: Millis) {
+        (self.swept_ms, self.busy_links) = (now_ms, self.busy_links.map(|[since, _]| [0, since]));
         self.most_gap_ms = MOST_GAP_MS.min((links.saturating_sub(FEW_LINKS) / LINKS_PER_GAP_MS) as Millis);
         if !std::mem::take(&mut self.is_timed_lately) {
             self.round_trip_ms /= 2;
@@ -63,9 +68,9 @@ impl Spacing {
 
     /// Whether the link may write now. If not, [`Self::pop_due`] gives its slot later.
     pub fn admits(&mut self, slot: Slot, link: &mut Link, now_ms: Millis) -> bool {
-        let (most_gap_ms, round_trips) = match link.channel.filter(|_| link.spaced.has_envelopes) {
-            Some(channel) if channel.from == channel.to => (MOST_ROUTERS_GAP_MS, 1),
-            Some(_) => (MOST_CELL_GAP_MS, 1),
+        let kind = link.channel.filter(|_| link.spaced.has_envelopes).map(|it| usize::from(it.from != it.to));
+        let (most_gap_ms, round_trips) = match kind {
+            Some(kind) => (self.envelopes_gap_ms(kind), 1),
             None => (self.most_gap_ms, GAP_ROUND_TRIPS),
         };
         if most_gap_ms == 0 || !link.is_open() {
@@ -78,6 +83,9 @@ impl Spacing {
             }
             return false;
         }
+        if let Some(kind) = kind.filter(|_| link.spaced.written_ms < self.swept_ms) {
+            self.busy_links[kind][0] += 1;
+        }
         (link.spaced.written_ms, link.spaced.is_waiting) = (now_ms, false);
         self.writes = self.writes.wrapping_add(1);
         if self.writes.is_multiple_of(WRITES_PER_TIMING)
@@ -88,6 +96,12 @@ impl Spacing {
             link.spaced.timed_since_ms.get_or_insert(now_ms);
         }
         true
+    }
+
+    fn envelopes_gap_ms(&self, kind: usize) -> Millis {
+        let Gap { most_ms, links } = [ROUTERS_GAP, CELL_GAP][kind];
+        let growth = self.busy_links[kind][1].max(links) * self.round_trip_ms.max(QUEUED_ROUND_TRIP_MS);
+        MOST_GAP_MS.min(most_ms * growth / (links * QUEUED_ROUND_TRIP_MS))
     }
 
     pub fn note_answer(&mut self, link: &mut Link, now_ms: Millis) {
@@ -130,7 +144,7 @@ mod tests {
         let mut table: slab::Slab<_> = (0..100).map(|slot| (slot, Link::new(Stage::Open, 0))).collect();
         let (mut spacing, mut queued, mut last) = (Spacing::default(), [None; 100], (0, 0));
         for now_ms in 0..10_000 {
-            (now_ms % SWEEP_EVERY_MS == 0).then(|| spacing.sweep(links));
+            (now_ms % SWEEP_EVERY_MS == 0).then(|| spacing.sweep(links, now_ms));
             let mut due = Vec::from_iter(std::iter::from_fn(|| spacing.pop_due(&mut table, now_ms)));
             for (slot, link) in &mut table {
                 link.hear(now_ms);
@@ -155,19 +169,41 @@ mod tests {
         last
     }
 
+    fn busy_link(from: Role) -> Link {
+        let (mut link, message) = (Link::new(Stage::Open, 0), ForwardMessage::Probe(0).into());
+        link.channel = Some(Channel { from, to: Role::Router, protocol: Protocol::NEWEST });
+        link.outgoing.push(Protocol::NEWEST, &message).unwrap();
+        link.spaced.note_queued(&message);
+        link
+    }
+
     #[test]
     fn envelopes_keep_a_round_trip_apart_however_few_the_links_are() {
         let next_write_ms = |from, round_trip_ms| {
-            let (mut spacing, mut link) =
-                (Spacing { round_trip_ms, ..Spacing::default() }, Link::new(Stage::Open, 0));
-            let message = ForwardMessage::Probe(0).into();
-            link.channel = Some(Channel { from, to: Role::Router, protocol: Protocol::NEWEST });
-            link.outgoing.push(Protocol::NEWEST, &message).unwrap();
-            link.spaced.note_queued(&message);
+            let (mut spacing, mut link) = (Spacing { round_trip_ms, ..Spacing::default() }, busy_link(from));
             (0..).find(|&now_ms| spacing.admits(0, &mut link, now_ms)).unwrap()
         };
-        assert_eq!([0, 2, 50].map(|it| next_write_ms(Role::Router, it)), [0, 2, MOST_ROUTERS_GAP_MS]);
-        assert_eq!(next_write_ms(Role::Node, 50), MOST_CELL_GAP_MS);
+        assert_eq!([0, 2, 40].map(|it| next_write_ms(Role::Router, it)), [0, 2, ROUTERS_GAP.most_ms]);
+        assert_eq!(next_write_ms(Role::Node, 40), CELL_GAP.most_ms);
+    }
+
+    #[test]
+    fn envelopes_take_no_more_packets_on_more_links_and_fewer_on_a_full_network() {
+        // A second, once it has settled, with an envelope for each link at every moment.
+        let packets = |(from, links, round_trip_ms)| {
+            let mut table = Vec::from_iter((0..links).map(|_| busy_link(from)));
+            let mut spacing = Spacing::default();
+            let mut turn = |now_ms| {
+                (now_ms % SWEEP_EVERY_MS == 0).then(|| spacing.sweep(0, now_ms));
+                spacing.round_trip_ms = round_trip_ms;
+                (0..links).filter(|&slot| spacing.admits(slot, &mut table[slot], now_ms)).count()
+            };
+            [0..1_200, 1_200..2_400].map(|span| span.map(&mut turn).sum::<usize>())[1] * 10 / 12
+        };
+        let to_routers = [(30, 20), (60, 20), (60, 80), (60, 1)].map(|(links, ms)| (Role::Router, links, ms));
+        assert_eq!(to_routers.map(packets), [3_750, 3_750, 1_850, 60_000]);
+        let to_nodes = [(15, 20), (45, 20), (15, 160)].map(|(links, ms)| (Role::Node, links, ms));
+        assert_eq!(to_nodes.map(packets), [5_000, 5_625, 1_250]);
     }
 
     #[test]
