@@ -23,7 +23,7 @@ ROUTER_PORT = 6380
 KINDS = ("load", "single", "transfers")
 INFO = re.compile(
     r"^(commands_routed|attempts|reads_asked_again|reads_through_log|redirects|timeouts|failed_\w+|nodes_lost"
-    r"|total_error_replies|messages_forwarded|forwarders_left|errorstat_\w+):(?:count=)?(\d+)",
+    r"|total_error_replies|messages_forwarded|forwarders_left|direct_pings|errorstat_\w+):(?:count=)?(\d+)",
     re.MULTILINE,
 )
 WAITS, FIELD = re.compile(r"^(waits_ms_\w+):(.*)", re.MULTILINE), re.compile(r"(\w+)=([\d.]+)")

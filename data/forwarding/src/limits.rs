@@ -2,6 +2,7 @@
 
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
+use countersign_types::rate::Rate;
 
 /// With fewer in a site, a node has too few links from routers for the two more hops to pay. Four saved a sixth of the CPU,
 /// and nearly doubled the median. See `journal/decisions/forwarders.md`.
@@ -26,11 +27,21 @@ pub const STALL_MS: f32 = 250.0;
 pub const STALL_FACTOR: f32 = 10.0;
 /// After this long it is down. With both down an origin goes direct, which leaves a request over half of its time.
 pub const DOWN_MS: Millis = 1_500;
+/// If most forwarders take this long, and at least so many, the trouble is the origin's own or everyone's. Direct links would
+/// add to it, so none is then down until its link closes.
+pub const SHARED_LAG_MS: f32 = 500.0;
+pub const SHARING_FORWARDERS: usize = 5;
 /// An origin leaves a cell's first forwarder if that takes so many times as long as the second and as the usual, and this much
 /// more. It returns at the second pair of figures.
 pub const LEAVE: (f32, f32) = (3.0, 20.0);
 pub const RETURN: (f32, f32) = (1.5, 5.0);
 
+/// Each has packets to itself. On 1,000 nodes, one for every late answer filled the routers' networks, and so made all late.
+/// See `journal/decisions/bounded-fallback.md`.
+pub const DIRECT_PINGS: Rate = Rate { per_s: 100, burst: 128 };
+/// A node is due one once its answer is overdue, and again after this long. Until then it has one only while half of that burst
+/// is left, so neither a busy cluster nor a lost rack uses them up.
+pub const DIRECT_AGAIN_MS: Millis = 1_000;
 /// A direct ping has outrun a forwarder this long after its answer, and once more the time that it took.
 pub const OUTRUN_TICKS: u32 = ticks(500);
 /// A forwarder that has failed one node is not used for it for this long. Nor is a direct link for large requests.

@@ -11,14 +11,29 @@ use countersign_types::machine::TICK_MS;
 
 use crate::limits::*;
 
-/// A running median of all forwarders' answers.
+/// What all forwarders' answers have in common.
 #[derive(Clone, Copy, Default)]
-pub struct Usual(pub f32);
+pub struct Usual {
+    /// A running median.
+    pub ms: f32,
+    /// As of the last tick. The median does not show this at once, or at all while no answer comes.
+    are_most_late: bool,
+}
 
 impl Usual {
     fn note(&mut self, took_ms: f32) {
-        let step_ms = (self.0 + 4.0) / 64.0;
-        self.0 += (took_ms - self.0).clamp(-step_ms, step_ms);
+        let step_ms = (self.ms + 4.0) / 64.0;
+        self.ms += (took_ms - self.ms).clamp(-step_ms, step_ms);
+    }
+
+    pub fn overdue_ms(self) -> f32 {
+        OVERDUE_MS + 2.0 * self.ms
+    }
+
+    pub fn review(&mut self, paces: &[Pace]) {
+        let probed = || paces.iter().filter(|pace| pace.is_probed);
+        let late = probed().filter(|pace| pace.slowest_ms >= SHARED_LAG_MS).count();
+        self.are_most_late = late >= SHARING_FORWARDERS && 2 * late > probed().count();
     }
 }
 
@@ -30,6 +45,9 @@ pub struct Pace {
     rest_ticks: u32,
     last_ms: f32,
     mean_ms: f32,
+    /// The longest wait of late. It fades by half in about 200 ms.
+    slowest_ms: f32,
+    is_probed: bool,
     has_hung_up: bool,
 }
 
@@ -40,7 +58,7 @@ impl Pace {
         let is_prompt = is_used && self.owed.is_none() && self.rest_ticks < STANDBY_PROBE_TICKS;
         let is_due = is_prompt || self.rest_ticks == 0;
         if is_due {
-            self.rest_ticks = STANDBY_PROBE_TICKS;
+            (self.rest_ticks, self.is_probed) = (STANDBY_PROBE_TICKS, true);
             self.owed.get_or_insert((now_ms, 0));
         }
         is_due
@@ -63,8 +81,10 @@ impl Pace {
         self.rest_ticks = self.rest_ticks.saturating_sub(1);
         let wait_ms = self.wait_ms(now_ms);
         // Without the floor it would end as a subnormal number, which is slow to work with.
-        self.mean_ms += (self.last_ms.max(wait_ms).max(0.1) - self.mean_ms) / MEAN_TICKS;
-        if wait_ms >= STALL_MS + STALL_FACTOR * usual.0 {
+        let latest_ms = self.last_ms.max(wait_ms).max(0.1);
+        self.mean_ms += (latest_ms - self.mean_ms) / MEAN_TICKS;
+        self.slowest_ms = latest_ms.max(self.slowest_ms * 15.0 / 16.0);
+        if wait_ms >= STALL_MS + STALL_FACTOR * usual.ms {
             self.mean_ms = self.mean_ms.max(wait_ms);
         }
     }
@@ -76,12 +96,16 @@ impl Pace {
         self.owed.map_or(0, wait_ms).min(DOWN_MS) as f32
     }
 
-    pub fn is_down(&self, now_ms: Millis) -> bool {
-        self.has_hung_up || self.wait_ms(now_ms) >= DOWN_MS as f32
+    pub fn slowest_ms(&self) -> f32 {
+        self.slowest_ms
+    }
+
+    pub fn is_down(&self, now_ms: Millis, usual: Usual) -> bool {
+        self.has_hung_up || (self.wait_ms(now_ms) >= DOWN_MS as f32 && !usual.are_most_late)
     }
 
     pub fn is_overdue(&self, now_ms: Millis, usual: Usual) -> bool {
-        self.wait_ms(now_ms) >= OVERDUE_MS + 2.0 * usual.0
+        self.wait_ms(now_ms) >= usual.overdue_ms()
     }
 
     /// The present wait counts against a forwarder that an origin would change to, and not against the one that it uses.

@@ -1,10 +1,14 @@
 //! An origin's end: which way its messages take to each node.
 //!
 //! A forwarder's own slowness shows in its [`Pace`]. What it does to one node's messages shows only at the ends: as a gap in
-//! their numbers, or as silence. So a ping that follows an unanswered one also goes direct. Then no node is taken for down
+//! their numbers, or as silence. So a ping that follows an unanswered one also goes direct. Then no node stays down
 //! on a forwarder's word, and if only the direct ping is answered, the forwarder is *shunned* for that node.
+//!
+//! When many nodes are late at once, the likely cause is a full network. So direct pings are rationed, and go to the nodes that
+//! have been silent for longest.
 
 use countersign_types::machine::TICK_MS;
+use countersign_types::rate::Bucket;
 use countersign_types::wire::forward::ForwardMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Identity, Message, Millis, Now, Outbox, Peer, ProcessId};
@@ -31,6 +35,8 @@ struct Way {
     closed_ticks: u32,
     /// When the first ping was sent that has had no answer this way.
     pinged_ms: Option<Millis>,
+    /// When it is due a direct ping.
+    direct_ms: Millis,
     /// Counts down from the answer to a direct one.
     outrun_ticks: Option<u32>,
 }
@@ -39,13 +45,13 @@ impl Way {
     fn choose(&self, paces: &[Pace], usual: Usual, now_ms: Millis) -> Option<ProcessId> {
         let usable = |at: usize| {
             let forwarder = *self.pair.get(at).filter(|_| self.shunned_ticks[at] == 0)?;
-            let pace = Some(&paces[usize::from(forwarder.0)]).filter(|pace| !pace.is_down(now_ms))?;
+            let pace = Some(&paces[usize::from(forwarder.0)]).filter(|pace| !pace.is_down(now_ms, usual))?;
             Some((forwarder, pace.lag_ms(self.via == Some(forwarder), now_ms)))
         };
         match (usable(0), usable(1)) {
             (Some((first, first_ms)), Some((second, second_ms))) => {
                 let (factor, more_ms) = if self.via == Some(second) { RETURN } else { LEAVE };
-                Some(if first_ms <= factor * second_ms.max(usual.0) + more_ms { first } else { second })
+                Some(if first_ms <= factor * second_ms.max(usual.ms) + more_ms { first } else { second })
             }
             (first, second) => first.or(second).map(|(forwarder, _)| forwarder),
         }
@@ -78,10 +84,12 @@ pub struct Ways {
     post: Post,
     probed: Vec<ProcessId>,
     broken: Vec<ProcessId>,
+    ration: Bucket,
     /// The times that it has left a forwarder, counted for each node.
     pub changes: u64,
     /// The messages that it has sent in envelopes.
     pub sent: u64,
+    pub direct_pings: u64,
 }
 
 impl Ways {
@@ -100,8 +108,10 @@ impl Ways {
             post,
             probed,
             broken,
+            ration: Bucket::default(),
             changes: 0,
             sent: 0,
+            direct_pings: 0,
         }
     }
 
@@ -130,9 +140,24 @@ impl Ways {
         self.ways.get(usize::from(node.0))?.via
     }
 
-    /// Whether the node's forwarder is late itself. Pinging its nodes would then only add packets, and they are not to blame.
+    /// Whether the node's forwarder is late itself, or later than a direct ping. Pinging the node would then only add packets,
+    /// and it is not to blame.
     pub fn is_held_up(&self, node: ProcessId, now: Now) -> bool {
-        self.via(node).is_some_and(|via| self.paces[usize::from(via.0)].is_overdue(now.steady_ms, self.usual))
+        self.via(node).is_some_and(|via| {
+            self.ways[usize::from(node.0)].outrun_ticks.is_some()
+                || self.paces[usize::from(via.0)].is_overdue(now.steady_ms, self.usual)
+        })
+    }
+
+    /// How late the node's answers may be for its forwarder's sake, or the origin's own. They pass the forwarder's machine twice
+    /// as often as a probe does.
+    pub fn excuse_ms(&self, node: ProcessId) -> Millis {
+        self.via(node).map_or(0, |via| 2 * self.paces[usize::from(via.0)].slowest_ms() as Millis)
+    }
+
+    /// The usual round trip to a forwarder, or 0 if it has never used one.
+    pub fn round_trip_ms(&self) -> Millis {
+        self.usual.ms as Millis
     }
 
     /// Whether large requests are to be kept from the node's forwarder, where a whole cell's small ones would wait behind them.
@@ -171,6 +196,7 @@ impl Ways {
 
     pub fn handle_tick(&mut self, now: Now) {
         self.paces.iter_mut().for_each(|pace| pace.tick(now.steady_ms, self.usual));
+        self.usual.review(&self.paces);
         for way in &mut self.ways {
             let [first, second] = &mut way.shunned_ticks;
             for ticks in [first, second, &mut way.closed_ticks].into_iter().chain(&mut way.outrun_ticks) {
@@ -263,7 +289,7 @@ impl Ways {
         if self.ways.is_empty() {
             return;
         }
-        let (session, now_ms) = (self.session, now.steady_ms);
+        let (session, now_ms, mut repeats) = (self.session, now.steady_ms, Vec::new());
         out.messages.retain(|(to, message)| {
             let Some(way) = self.ways.get_mut(usize::from(to.id.0)) else { return true };
             let is_probed =
@@ -282,12 +308,39 @@ impl Ways {
             };
             self.sealer.seal(to.id, charter, label, message, |body| self.post.add(via.into(), *to, body));
             (way.serial, self.sent) = (way.serial + 1, self.sent + 1);
-            let Message::Health(HealthMessage::Ping { sent_ms: Some(sent_ms), .. }) = *message else {
-                return false;
-            };
-            *way.pinged_ms.get_or_insert(sent_ms) < sent_ms
+            if let Message::Health(HealthMessage::Ping { sent_ms: Some(sent_ms), .. }) = *message {
+                match way.pinged_ms {
+                    Some(pinged_ms) if pinged_ms < sent_ms => {
+                        repeats.push((way.direct_ms, to.id, message.clone()))
+                    }
+                    _ => {
+                        (way.pinged_ms, way.direct_ms) =
+                            (Some(sent_ms), sent_ms + self.usual.overdue_ms() as Millis)
+                    }
+                }
+            }
+            false
         });
+        self.ping_direct(repeats, now_ms, out);
         self.post.send(ForwardMessage::Pass, out);
         self.probed.drain(..).for_each(|forwarder| out.send(forwarder, ForwardMessage::Probe(now_ms)));
+    }
+
+    fn ping_direct(
+        &mut self,
+        mut pings: Vec<(Millis, ProcessId, Message)>,
+        now_ms: Millis,
+        out: &mut Outbox,
+    ) {
+        pings.sort_by_key(|(due_ms, ..)| *due_ms);
+        for (due_ms, node, ping) in pings {
+            let kept = if due_ms > now_ms { DIRECT_PINGS.burst / 2 } else { 0 };
+            if self.ration.available(now_ms, DIRECT_PINGS) > kept {
+                self.ration.charge(now_ms, DIRECT_PINGS, 1);
+                self.ways[usize::from(node.0)].direct_ms = now_ms + DIRECT_AGAIN_MS;
+                self.direct_pings += 1;
+                out.send(node, ping);
+            }
+        }
     }
 }

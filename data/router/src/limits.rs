@@ -17,6 +17,8 @@ pub const MAX_STRETCH_MS: Millis = 1_500;
 pub const STRAGGLE_MS: Millis = 400;
 /// Redirects that a request follows at once. Nodes that point at each other get no more than that.
 pub const MAX_HOPS: u8 = 3;
+/// The ranges for which a process's threads tell each other of redirects, in 2 MiB.
+pub const SHARED_LEADERS: usize = 1 << 20;
 
 /// A write is sealed for at most this many copies that the map does not show.
 pub const EXTRA_TAGS: usize = 6;
@@ -157,7 +159,7 @@ impl Share {
     }
 }
 
-const fn ticks(duration: Millis) -> u32 {
+pub const fn ticks(duration: Millis) -> u32 {
     (duration / TICK_MS) as u32
 }
 

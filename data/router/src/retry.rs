@@ -33,6 +33,9 @@ impl Router {
 
     fn choose_anew(&mut self, range: RangeId) -> Option<ProcessId> {
         let map = self.chain.map();
+        if let Some(node) = self.leaders.adopt(map, range).filter(|&node| !self.links[node].down) {
+            return Some(node);
+        }
         let node = self.leaders.rotate(map, range, |node| !self.links[node].down)?;
         // An idle range has no other reason to look at its leader.
         for down in candidates(map, range).into_iter().filter(|&other| self.links[other].down) {
@@ -257,6 +260,9 @@ impl Router {
             return false;
         }
         let allowed = self.leaders.believe(self.chain.map(), range, leader);
+        if allowed {
+            self.leaders.share(range, leader);
+        }
         self.counters.redirects += u64::from(allowed);
         self.counters.redirects_refused += u64::from(!allowed);
         allowed

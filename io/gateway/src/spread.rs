@@ -3,6 +3,9 @@
 //! Fewer threads send the nodes larger batches and wake less often, so there are only as many as the load calls for. A thread's
 //! share of a core does not tell that, since it fills its core with short turns at any high rate. The length of its turns does:
 //! requests wait for those. `journal/decisions/threads-by-load.md` has the figures.
+//!
+//! In a cluster with forwarders, each thread keeps leases from hundreds of nodes, and hardly a message carries two requests. So a
+//! further one must also save a wait that counts beside the network's.
 
 use std::time::Duration;
 
@@ -16,6 +19,8 @@ pub struct Effort {
     pub busy_percent: usize,
     /// The mean work of a turn.
     pub turn: Duration,
+    /// To its forwarders, if it has any. It includes about a turn.
+    pub round_trip: Duration,
 }
 
 /// One thread's connections and work, as the gateway last saw them.
@@ -63,14 +68,18 @@ impl Spread {
         let busy_percent = loads.iter().map(|load| load.effort.busy_percent).sum::<usize>();
         // A quiet router is spared the asking.
         let idle_percent = if busy_percent < CALM_PERCENT { usize::MAX } else { idle_percent() };
+        let round_trip = loads[0].effort.round_trip;
         let long = match idle_percent {
             _ if self.in_use < self.threads.ready => LONG_TURN,
             ..CROWDED_IDLE_PERCENT => Duration::MAX,
-            CROWDED_IDLE_PERCENT..ROOMY_IDLE_PERCENT => CROWDED_LONG_TURN,
-            _ => LONG_TURN,
+            CROWDED_IDLE_PERCENT..ROOMY_IDLE_PERCENT => CROWDED_LONG_TURN.max(round_trip),
+            _ => LONG_TURN.max(round_trip / 2),
         };
-        let is_in_the_way = idle_percent < CROWDED_IDLE_PERCENT && self.in_use > self.threads.ready;
-        let short = if is_in_the_way { CROWDED_SHORT_TURN } else { SHORT_TURN };
+        let short = match idle_percent {
+            _ if self.in_use <= self.threads.ready => SHORT_TURN,
+            ..CROWDED_IDLE_PERCENT => CROWDED_SHORT_TURN.max(round_trip / 4),
+            _ => SHORT_TURN.max(round_trip / 8),
+        };
         let is_full = |Load { clients, effort, .. }: &Load| {
             *clients > 1 && effort.busy_percent >= FULL_PERCENT && effort.turn >= long
         };
@@ -127,8 +136,8 @@ mod tests {
         fn run(&mut self, percent: f32, turn_us: u64) -> Vec<usize> {
             for _ in 0..60_000 / SWEEP_EVERY_MS {
                 for Load { clients, effort, .. } in &mut self.1 {
-                    let turn = Duration::from_micros(turn_us * *clients as u64);
-                    *effort = Effort { busy_percent: 100.min((percent * *clients as f32) as usize), turn };
+                    effort.turn = Duration::from_micros(turn_us * *clients as u64);
+                    effort.busy_percent = 100.min((percent * *clients as f32) as usize);
                 }
                 let leaving = self.0.review(&self.1, || self.2).unwrap_or_default();
                 self.1.iter_mut().zip(&leaving).for_each(|(load, count)| load.clients -= count);
@@ -166,6 +175,14 @@ mod tests {
         assert_eq!(router.run(3.0, 80), [60; 2], "no core is free");
         router.2 = 150;
         assert_eq!([router.run(3.0, 25), router.run(3.0, 80)], [vec![60; 2], vec![40; 3]]);
+    }
+
+    #[test]
+    fn on_a_slow_network_only_turns_that_count_beside_it_are_worth_a_thread() {
+        let mut router = Router::new(Threads::for_cores(6), 1_200);
+        assert_eq!(router.run(1.0, 10), [300; 4]);
+        router.1.iter_mut().for_each(|load| load.effort.round_trip = Duration::from_millis(40));
+        assert_eq!([router.run(1.0, 10), router.run(1.0, 40)], [vec![600; 2], vec![400; 3]]);
     }
 
     #[test]

@@ -163,6 +163,7 @@ impl Stats {
             .field("attempts", sum(|it| it.attempts))
             .field("messages_forwarded", sum(|it| it.messages_forwarded))
             .field("forwarders_left", sum(|it| it.forwarders_left))
+            .field("direct_pings", sum(|it| it.direct_pings))
             .field("reads_asked_again", sum(|it| it.reads_asked_again))
             .field("reads_through_log", sum(|it| it.reads_through_log))
             .field("commands_across_tags", routing.iter().map(|it| it.transactions.commands).sum::<u64>())

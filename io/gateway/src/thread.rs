@@ -156,7 +156,8 @@ impl Thread {
         let (then, before) = std::mem::replace(&mut self.swept, (Instant::now(), thread_time()));
         let work = self.swept.1.saturating_sub(before);
         let busy_percent = (100.0 * work.div_duration_f32(self.swept.0 - then)) as usize;
-        Effort { busy_percent, turn: work / std::mem::take(&mut self.turns) }
+        let round_trip = Duration::from_millis(self.dispatcher.router.forwarders_round_trip_ms());
+        Effort { busy_percent, turn: work / std::mem::take(&mut self.turns), round_trip }
     }
 
     /// They go by way of the gateway, so that they reach no thread ahead of its news of the users. They are there before this

@@ -2,7 +2,7 @@
 
 use countersign_forwarding::Arrival;
 use countersign_types::wire::forward::ForwardMessage;
-use countersign_types::{LinkEvent, Machine, Message, Now, Peer, ProcessId};
+use countersign_types::{LinkEvent, Machine, Message, Millis, Now, Peer, ProcessId};
 
 use super::queue::Size;
 use crate::Router;
@@ -18,6 +18,16 @@ impl Router {
     /// The forwarder through which it reaches the node now.
     pub fn forwarder_to(&self, node: ProcessId) -> Option<ProcessId> {
         self.ways.via(node)
+    }
+
+    /// The usual round trip to its forwarders, or 0 without any.
+    pub fn forwarders_round_trip_ms(&self) -> Millis {
+        self.ways.round_trip_ms()
+    }
+
+    /// Whether an answer to what was sent then is later than the node's way explains.
+    pub(crate) fn is_far_behind(&mut self, now: Now, node: ProcessId, sent_ms: Millis) -> bool {
+        self.links.is_far_behind(sent_ms, self.ways.excuse_ms(node), now.steady_ms)
     }
 
     /// Returns the nodes' messages, for the host to handle like any others.

@@ -3,11 +3,16 @@
 //! Every guess is a node that the certified map allows. That is the router's whole defence against being
 //! steered elsewhere, and it is checked when a guess is made, not each time that one is used.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
+
 use countersign_rules::Map;
 use countersign_types::order::{Order, Task};
 use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
+use crate::limits::SHARED_LEADERS;
 use crate::paths::link::Links;
 use crate::writes::offers::Welcome;
 
@@ -47,11 +52,35 @@ impl Known {
 
 /// Guesses, by range.
 #[derive(Default)]
-pub struct Leaders(Vec<Known>);
+pub struct Leaders {
+    known: Vec<Known>,
+    /// Where the process's threads were last redirected, as a node's id plus one. Ranges may share a place.
+    shared: Option<Arc<[AtomicU16]>>,
+}
 
 impl Leaders {
+    /// Those of another thread. Neither is then redirected for a range that it first uses after the other was.
+    pub fn sibling(&mut self) -> Self {
+        let new = || (0..SHARED_LEADERS).map(|_| AtomicU16::new(0)).collect();
+        Self { known: Vec::new(), shared: Some(self.shared.get_or_insert_with(new).clone()) }
+    }
+
+    fn shared(&self, range: RangeId) -> Option<&AtomicU16> {
+        Some(&self.shared.as_ref()?[range.0 as usize % SHARED_LEADERS])
+    }
+
+    pub fn share(&self, range: RangeId, node: ProcessId) {
+        self.shared(range).inspect(|place| place.store(node.0.wrapping_add(1), Relaxed));
+    }
+
+    /// Takes another thread's guess, if it has none of its own.
+    pub fn adopt(&mut self, map: &Map, range: RangeId) -> Option<ProcessId> {
+        let place = self.shared(range).filter(|_| self.guess(range).is_none())?;
+        Some(ProcessId(place.load(Relaxed).checked_sub(1)?)).filter(|&node| self.believe(map, range, node))
+    }
+
     pub fn guess(&self, range: RangeId) -> Option<ProcessId> {
-        self.0.get(range.0 as usize)?.leader
+        self.known.get(range.0 as usize)?.leader
     }
 
     /// Makes `node` the guess if the map allows it, and returns whether it does.
@@ -85,9 +114,9 @@ impl Leaders {
     /// Drops the guess for `range` if a changed map no longer allows it.
     pub fn recheck(&mut self, map: &Map, range: RangeId) {
         if self.guess(range).is_some_and(|node| !candidates(map, range).contains(&node)) {
-            self.0[range.0 as usize].leader = None;
+            self.known[range.0 as usize].leader = None;
         }
-        self.0.get_mut(range.0 as usize).into_iter().for_each(|known| known.candidates.clear());
+        self.known.get_mut(range.0 as usize).into_iter().for_each(|known| known.candidates.clear());
     }
 
     /// Lists the followers to ask for their opinions, as far as they are up. They are the next in line to lead, so
@@ -157,9 +186,9 @@ impl Leaders {
     #[inline]
     fn known(&mut self, range: RangeId) -> &mut Known {
         let slot = range.0 as usize;
-        if slot >= self.0.len() {
-            self.0.resize(slot + 1, Known::default());
+        if slot >= self.known.len() {
+            self.known.resize(slot + 1, Known::default());
         }
-        &mut self.0[slot]
+        &mut self.known[slot]
     }
 }

@@ -195,9 +195,9 @@ impl Links {
 
     /// Whether another node has answered a far newer question than this one. A node behind a full network is never silent,
     /// since old answers keep coming. Going by other nodes, a router that is itself slow or paused blames no one.
-    pub fn is_far_behind(&mut self, sent_ms: Millis, now_ms: Millis) -> bool {
+    pub fn is_far_behind(&mut self, sent_ms: Millis, excuse_ms: Millis, now_ms: Millis) -> bool {
         self.answered_ms = self.answered_ms.max(sent_ms.min(now_ms));
-        self.answered_ms.saturating_sub(sent_ms) >= FAR_BEHIND_MS
+        self.answered_ms.saturating_sub(sent_ms) >= FAR_BEHIND_MS + excuse_ms
     }
 
     /// Notes a sign of life.
@@ -214,9 +214,9 @@ impl Links {
         }
     }
 
-    pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {
+    pub fn tick(&mut self, node: ProcessId, tick: u32, excuse_ms: Millis) -> Check {
         let stretch = if self[node].on_probation { u32::MAX } else { 4 * self.usual_silent_ticks };
-        let down_ticks = DOWN_TICKS + MAX_DOWN_STRETCH_TICKS.min(stretch);
+        let down_ticks = DOWN_TICKS + MAX_DOWN_STRETCH_TICKS.min(stretch).max(ticks(excuse_ms));
         self[node].tick(tick, down_ticks)
     }
 

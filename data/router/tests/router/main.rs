@@ -3,6 +3,7 @@
 mod chaos;
 mod convoys;
 mod fences;
+mod full_network;
 mod large;
 mod leases;
 mod liveness;

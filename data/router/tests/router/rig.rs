@@ -6,6 +6,7 @@ use std::sync::Arc;
 use countersign_chain::Start;
 use countersign_memory::MemoryDisk;
 use countersign_router::Router;
+use countersign_types::block::Head;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
 use countersign_types::seal::{Confirmations, Key, Tag};
@@ -38,6 +39,20 @@ pub fn done(reply: Reply) -> Outcome {
 /// The rig adds their disclaimers.
 pub fn disclaimed(through: u64) -> Outcome {
     Outcome::Disclaimed(through, Confirmations::new())
+}
+
+pub fn pong(sent_ms: Option<Millis>, head: Head, healthy: bool) -> HealthMessage {
+    HealthMessage::Pong {
+        sent_ms,
+        nonce: 0,
+        head,
+        healthy,
+        disk_full: false,
+        isolation: Default::default(),
+        cost_ms: 0,
+        pending_bytes: u64::MAX,
+        word: Default::default(),
+    }
 }
 
 fn secret(index: usize) -> SecretKey {
@@ -263,21 +278,7 @@ impl Rig {
     }
 
     pub fn pong(&mut self, from: ProcessId, healthy: bool) {
-        let head = self.router.chain().head();
-        self.deliver(
-            from,
-            HealthMessage::Pong {
-                sent_ms: Some(self.now.steady_ms),
-                nonce: 0,
-                head,
-                healthy,
-                disk_full: false,
-                isolation: Default::default(),
-                cost_ms: 0,
-                pending_bytes: u64::MAX,
-                word: Default::default(),
-            },
-        );
+        self.deliver(from, pong(Some(self.now.steady_ms), self.router.chain().head(), healthy));
     }
 
     pub fn give_lease(&mut self, (from, session, asked_ms): (ProcessId, u64, Millis)) {

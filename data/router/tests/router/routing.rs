@@ -1,7 +1,7 @@
 //! Where requests go, and whose word is taken.
 
-use countersign_types::ProcessId;
 use countersign_types::wire::client::Outcome;
+use countersign_types::{Machine, Outbox, ProcessId};
 
 use crate::rig::{NODES, OK, Rig, done, get, set};
 
@@ -35,6 +35,19 @@ fn a_redirect_is_followed_at_once_and_remembered() {
 
     rig.submit(set("k2"));
     assert_eq!(rig.only_request().0, third);
+}
+
+#[test]
+fn one_threads_redirect_spares_another_its_own() {
+    let mut rig = Rig::new();
+    let ([first, _, third], mut sibling) = (rig.voters("k"), rig.router.sibling(2, 2, rig.now));
+    rig.submit(set("k"));
+    let (_, number) = rig.only_request();
+    rig.respond(first, number, Outcome::NotLeader(Some(third)));
+    let mut out = Outbox::default();
+    sibling.submit(rig.now, 0, set("k"));
+    sibling.flush(rig.now, &mut out).unwrap();
+    assert_eq!(Vec::from_iter(out.messages.iter().map(|(to, _)| to.id)), [third]);
 }
 
 #[test]
