@@ -109,6 +109,7 @@
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate. In a cell it is now wide enough for all.
 - [A copy answers a read again, unasked](decisions/answering-again.md). It removed nine in ten of the router's second requests, but made no read sooner, and cost 4% of the peak. So it was taken out.
+- [A router's fallback has a budget](decisions/bounded-fallback.md). Pings that went past late forwarders filled the routers' networks on 1,000 nodes. They are now rationed, and a router's packets no longer grow with its links or its lateness. A model shows the loop, and its end. **Only a large run can show the gain.**
 - [Storing a write's bytes once](decisions/bytes-stored-once.md). It would save 1 to 2 µs of a write's 21, so it is not built. What a write of 8 µs needs instead.
 - [Cells](decisions/cells.md). A range keeps its copies among about 15 nodes, which the charter lists. Chosen nodes reach more, and we accept that.
 - [What clients wait for during a repair](decisions/clients-during-a-repair.md). Mostly for a core. No change that we tried kept their p99 within twice the usual, and each cost repair speed, so none is kept.
