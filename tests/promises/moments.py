@@ -41,7 +41,7 @@ def teller(session: Session) -> Iterator[float]:
         yield 0.03
 
 
-def _insist(session: Session, command: Command) -> Iterator[float]:
+def insist(session: Session, command: Command) -> Iterator[float]:
     while is_unanswered(reply := session.send(command)[0]) or error_of(reply) == "PARTIAL":
         session.hang_up()
         yield 0.05
@@ -52,7 +52,7 @@ def walker(session: Session) -> Iterator[float]:
     steps = tokens(session)
     while True:
         for counter in RING:
-            yield from _insist(session, ["ONCE", next(steps), "INCR", counter])
+            yield from insist(session, ["ONCE", next(steps), "INCR", counter])
             yield 0.005
         session.hang_up()
 
@@ -70,7 +70,7 @@ def auditor(session: Session) -> Iterator[float]:
                 yield rest_s
                 session.send(*(["AT", token, *read] for read in reads))
                 session.hang_up()
-            yield from _insist(session, ["SNAPSHOT", "DROP", token])
+            yield from insist(session, ["SNAPSHOT", "DROP", token])
         yield draw.uniform(0.5, 2)
 
 
@@ -83,7 +83,7 @@ def tide(session: Session) -> Iterator[float]:
             session.send(["SET", tag + "flood", draw.randbytes(FLOOD_BYTES // 2).hex()])
             yield 0.1
         yield 5
-        yield from _insist(session, ["DELRANGE", SHORE[1] + "g", SHORE[-1]])
+        yield from insist(session, ["DELRANGE", SHORE[1] + "g", SHORE[-1]])
         while time.monotonic() < turns:
             tag = draw.choice(SHORE)
             session.send(draw.choice([["INCR", tag + "n"], ["RANGE", tag, tag + "~"]]))
@@ -98,7 +98,7 @@ def read_back(session: Session, generations: range) -> None:
     # Auditors also read the generation before the present one.
     traded = markets.readings(range(generations.start - 1, generations.stop))
     for command in [["MGET", *RING], *shore, *traded]:
-        for rest_s, _ in zip(_insist(session, command), range(20), strict=False):
+        for rest_s, _ in zip(insist(session, command), range(20), strict=False):
             time.sleep(rest_s)
     session.close()
 

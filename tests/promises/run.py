@@ -51,7 +51,7 @@ def make_record(plan: Plan) -> None:
     try:
         with bed.running():
             generations = _under_load(bed, plan)
-        _restore(bed, plan, generations)
+        restore(bed, plan, generations)
     except ClusterError as trouble:
         bed.events.add("trouble", what=str(trouble))
     copy_from_logs(bed, plan)
@@ -107,7 +107,7 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
                 bed.start_dev()
             for name in plan.drills:
                 bed.wait_until_healthy()
-                _drill(bed, name)
+                drill(bed, name)
             bed.wait_until_healthy()
             if not plan.older_programs:
                 bed.wait_until_merged()
@@ -115,12 +115,12 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
         generations = range(first_generation, clients.generation() + 1)
         clients.read_back(connector(bed, plan)(READER), generations)
         moments.read_back(connector(bed, plan)(READER), generations)
-        _poll(bed)
+        poll(bed)
         audit(bed)
     return generations
 
 
-def _restore(source: Testbed, plan: Plan, generations: range) -> None:
+def restore(source: Testbed, plan: Plan, generations: range) -> None:
     """Reads the backup through a new cluster, and asks it about the postings that raced with the backup."""
     record = Record.load(plan.folder)
     backup = record.of("backup")[-1]
@@ -160,7 +160,7 @@ def strike(bed: Testbed, drawn: list[faults.Fault], random: Random) -> None:
     bed.wait_until_healthy()
 
 
-def _drill(bed: Testbed, name: str) -> None:
+def drill(bed: Testbed, name: str) -> None:
     print(f"{time.strftime('%X')} drill {name}", flush=True)
     since = time.monotonic()
     argv = [str(bed.bin / "countersign-drill"), name, f"--dir={bed.dir}", "--json", "--no-load"]
@@ -173,10 +173,10 @@ def _drill(bed: Testbed, name: str) -> None:
 
 def _keep_polling(bed: Testbed, stop: Event) -> None:
     while not stop.wait(POLL_S):
-        _poll(bed)
+        poll(bed)
 
 
-def _poll(bed: Testbed) -> None:
+def poll(bed: Testbed) -> None:
     if status := bed.ask("status"):
         fields = ("ranges", "min_voters", "under_replicated", "moves_open", "log_height")
         bed.events.add("status", load=os.getloadavg()[0], **{field: status[field] for field in fields})

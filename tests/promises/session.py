@@ -22,6 +22,7 @@ class Session:
 
     def __init__(self, name: str, routers: dict[str, str], password: str, folder: Path, seed: int) -> None:
         self.name = name
+        self.user = "default"
         self.random = random.Random(f"{seed} {name}")
         self._routers = routers
         self._password = password
@@ -85,7 +86,7 @@ class Session:
         reader = stream.makefile("rb")
         self._link = router, stream, reader
         self._connections += 1
-        stream.sendall(_encode(["HELLO", self.random.choice("23"), "AUTH", "default", self._password]))
+        stream.sendall(_encode(["HELLO", self.random.choice("23"), "AUTH", self.user, self._password]))
         greeting = _read(reader)
         assert isinstance(greeting, list), f"{router} refused the login: {greeting}"
         return self._link

@@ -31,6 +31,7 @@ class Testbed(Dev):
         events: EventLog,
         shape: Sequence[str] = SHAPE,
         split_keys: Sequence[str] = GROUPS[1:],
+        routers: int = ROUTERS,
     ) -> None:
         super().__init__(programs, folder / "cluster")
         self.events = events
@@ -40,7 +41,7 @@ class Testbed(Dev):
         splits = folder / "splits.txt"
         splits.write_text("".join(f"{key}\n" for key in split_keys))
         self._argv = [f"--dir={self.dir}", *shape, f"--split-keys={splits}"]
-        self._argv += [f"--dead-after={DEAD_AFTER_S}s", "--delete-after=5s", f"--routers={ROUTERS}"]
+        self._argv += [f"--dead-after={DEAD_AFTER_S}s", "--delete-after=5s", f"--routers={routers}"]
         self._node_cores = os.sched_getaffinity(0)
 
     @contextlib.contextmanager
