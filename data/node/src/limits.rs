@@ -481,8 +481,8 @@ pub const LOCK_WAIT_MS: Millis = 300;
 /// A command of one tag then keeps its turn for this long, which is a round trip to the most distant router.
 pub const RESERVED_MS: Millis = 500;
 /// A row of a lock goes to the store if it outlasts this many later ones. A node with only so few locked tags saves nothing
-/// by waiting, and stores each at once.
-pub const UNSTORED_LOCKS: usize = 8192;
+/// by waiting, and stores each at once. A distant bank's outcomes last half a second, and 17,000 may come in each.
+pub const UNSTORED_LOCKS: usize = 1 << 15;
 pub const FEW_LOCKED_TAGS: usize = 4;
 /// The written keys in each of the two generations that a copy lists for reads across tags. The least covers a round trip at a
 /// busy range's pace, and the most a queue of a second, in 1 MiB. Each just fills a table.
@@ -495,6 +495,9 @@ pub const PATIENCE_FOR_YOUNGER_MS: Millis = 10;
 /// How often a node looks for old locks and outcomes, and how many messages of them one router then gets at most.
 pub const REMIND_EVERY_MS: Millis = 100;
 pub const REMINDERS_AT_ONCE: usize = 4;
+/// Rows are usual up to twice the age that nine tenths had, of those that have just ended. That needs so many, and has a bound.
+pub const USUAL_ROWS: usize = 16;
+pub const OLDEST_USUAL_MS: Millis = 2_000;
 /// Other routers clear away a transaction once it is this old and its own router has been silent for as long. So a dead
 /// router's locks are gone within a second.
 pub const ORPHANED_AFTER_MS: Millis = 400;

@@ -13,7 +13,7 @@ use countersign_types::{Millis, Now};
 
 use crate::Ranges;
 use crate::call::{Call, Client};
-use crate::limits::MOST_QUEUES;
+use crate::limits::{FIRST_WINDOW, LEAST_RECOVERIES, MOST_QUEUES, RECOVERIES_PER_STEP};
 use crate::reading::Reading;
 use crate::waits::Waits;
 use crate::window::Window;
@@ -159,6 +159,16 @@ impl Gate {
     pub fn answered_through_ms(&self, ranges: &impl Ranges, tag: &[u8]) -> Millis {
         let lane = lane_of(ranges, tag, Kind::Write).and_then(|at| self.lanes.get(at));
         lane.map_or(0, |lane| lane.window.answered_through_ms)
+    }
+
+    /// How many transactions of this home may be cleared away at once.
+    pub fn recoveries(&self, ranges: &impl Ranges, home: &[u8]) -> usize {
+        let window =
+            lane_of(ranges, home, Kind::Write).and_then(|at| self.lanes.get(at)).map(|it| &it.window);
+        if ranges.is_doubted(home) || window.is_some_and(Window::is_stalled) {
+            return LEAST_RECOVERIES;
+        }
+        RECOVERIES_PER_STEP * window.map_or(FIRST_WINDOW as usize, Window::size)
     }
 
     /// How many tags one transaction can lock, and have its answers in good time.

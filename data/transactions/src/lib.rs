@@ -122,8 +122,8 @@ enum Request {
         attempts: Vec<usize>,
         trip: Trip,
     },
-    /// An outcome that is not forgotten grows old, and its leader names it again.
-    Forget(Vec<Name>),
+    /// With the home. An outcome that is never forgotten grows old, and its leader names it again.
+    Forget(Bytes, Vec<Name>),
 }
 
 /// Locks that it failed to free would stay until their leader named them, so it is kept to be sent again.
@@ -157,7 +157,7 @@ pub struct Driver {
     attempts: Slab<Attempt>,
     /// Its own attempts, and those that it is clearing away. A hint may name a false home, so those go by both.
     driven: BTreeMap<Name, usize>,
-    recovering: BTreeMap<(Name, Bytes), usize>,
+    recovering: BTreeMap<(Bytes, Name), usize>,
     gate: Gate,
     lines: Lines,
     jams: Jams,
@@ -181,8 +181,8 @@ pub struct Driver {
     unfinished: Vec<Finish>,
     /// The outcomes that each home is to forget, and since when the first has waited.
     finished: (BTreeMap<Bytes, Vec<Name>>, Millis),
-    /// Those, until their homes have answered. To heed a slow home's hints of them would bring it three more entries for each.
-    forgetting: foldhash::HashSet<Name>,
+    /// Those, until their homes have answered or this time has come. To heed a slow home's hints of them would bring it three more entries for each.
+    forgetting: foldhash::HashMap<Name, Millis>,
     next: Vec<Next>,
     done: VecDeque<(u64, Result<EncodedReply, Failure>)>,
     counters: Counters,
@@ -348,7 +348,16 @@ impl Driver {
                 }
                 self.read_on(ranges, now, reading, progress);
             }
-            Request::Forget(names) => names.iter().for_each(|name| _ = self.forgetting.remove(name)),
+            Request::Forget(home, names) => {
+                let may_repeat = result.as_ref().is_err_and(may_pass);
+                for name in names {
+                    if let Some(until_ms) =
+                        self.forgetting.remove(&name).filter(|&it| may_repeat && now.steady_ms < it)
+                    {
+                        self.forget(home.clone(), name, until_ms, now);
+                    }
+                }
+            }
         }
     }
 
@@ -356,7 +365,7 @@ impl Driver {
     pub fn handle_old(&mut self, ranges: &mut impl Ranges, now: Now, hint: Hint) {
         let is_left = match self.driven.get(&hint.name) {
             Some(&place) => self.attempts[place].has_failed,
-            None if hint.tag.is_none() && self.forgetting.contains(&hint.name) => false,
+            None if hint.tag.is_none() && self.forgetting.contains_key(&hint.name) => false,
             None => hint.name.driver != self.id || !self.echoes.is_echo(hint.name.number, now.steady_ms),
         };
         if is_left {
@@ -415,7 +424,7 @@ impl Driver {
                 self.send(
                     ranges,
                     now,
-                    Request::Forget(names.to_vec()),
+                    Request::Forget(home.clone(), names.to_vec()),
                     forget,
                     now.steady_ms + CLEARING_PATIENCE_MS,
                 );
@@ -450,10 +459,10 @@ impl Driver {
 
     /// Whether the command that got [`Failure::Unknown`] under this tag may yet commit. If so, its home is asked again.
     pub fn is_in_doubt(&mut self, ranges: &mut impl Ranges, now: Now, tag: u64) -> bool {
-        let Some(key) = self.doubts.ask(tag) else { return false };
-        if !self.driven.contains_key(&key.0) && !self.recovering.contains_key(&key) {
+        let Some(key) = self.doubts.ask(tag).map(|(name, home)| (home, name)) else { return false };
+        if !self.driven.contains_key(&key.1) && !self.recovering.contains_key(&key) {
             let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
-            let place = self.attempts.insert(Attempt::resolve_again(key.0, key.1.clone(), agenda));
+            let place = self.attempts.insert(Attempt::resolve_again(key.1, key.0.clone(), agenda));
             self.recovering.insert(key, place);
             self.carry_out(ranges, now, place);
         }
@@ -528,7 +537,7 @@ impl Driver {
             Request::Decisions { attempts, .. } => Some((Kind::Planned, attempts.len() as u32)),
             Request::Finish(_) => Some((Kind::Write, 1)),
             Request::Read { .. } => Some((Kind::Read, 1)),
-            Request::Step { .. } | Request::Forget(_) => None,
+            Request::Step { .. } | Request::Forget(..) => None,
         };
         let sent = load.and_then(|load| self.gate.note_sent(ranges, key_of(&command), load, now.steady_ms));
         let request = self.requests.insert((request, sent)) as u32;
@@ -656,16 +665,28 @@ impl Driver {
     }
 
     fn recover(&mut self, ranges: &mut impl Ranges, now: Now, hint: Hint) {
-        let key = (hint.name, hint.home.clone());
+        let key = (hint.home.clone(), hint.name);
         if let Some(&place) = self.recovering.get(&key) {
             hint.tag.into_iter().for_each(|tag| self.attempts[place].note_locked(tag));
-        } else if self.recovering.len() < MAX_RECOVERIES {
+        } else if self.recovering.len() < MAX_RECOVERIES && self.has_room_to_recover(ranges, &hint.home) {
             self.counters.recoveries += 1;
             let agenda = &mut Agenda { next: &mut self.next, now_ms: now.steady_ms };
             let place = self.attempts.insert(Attempt::recover(hint, agenda));
             self.recovering.insert(key, place);
             self.carry_out(ranges, now, place);
         }
+    }
+
+    fn has_room_to_recover(&self, ranges: &impl Ranges, home: &Bytes) -> bool {
+        let later = self.recovering.range((home.clone(), Name::default())..);
+        later.take_while(|(key, _)| key.0 == *home).nth(self.gate.recoveries(ranges, home) - 1).is_none()
+    }
+
+    fn forget(&mut self, home: Bytes, name: Name, until_ms: Millis, now: Now) {
+        let (names, since_ms) = &mut self.finished;
+        *since_ms = if names.is_empty() { now.steady_ms } else { *since_ms };
+        names.entry(home).or_default().push(name);
+        self.forgetting.insert(name, until_ms);
     }
 
     fn carry_out(&mut self, ranges: &mut impl Ranges, now: Now, place: usize) {
@@ -729,13 +750,10 @@ impl Driver {
             if self.driven.get(&name) == Some(&place) {
                 self.driven.remove(&name);
             } else {
-                self.recovering.remove(&(name, home.clone()));
+                self.recovering.remove(&(home.clone(), name));
             }
             if may_forget {
-                let (names, since_ms) = &mut self.finished;
-                *since_ms = if names.is_empty() { now.steady_ms } else { *since_ms };
-                names.entry(home).or_default().push(name);
-                self.forgetting.insert(name);
+                self.forget(home, name, now.steady_ms + FORGETTING_MS, now);
             }
         }
         if let Some((call, floor)) = retry {

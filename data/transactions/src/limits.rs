@@ -6,6 +6,10 @@ use countersign_types::Millis;
 pub const MAX_TRANSACTIONS: usize = 1 << 16;
 /// Hints come again, so any beyond this are dropped. A node that lies can then take no more of the router than this.
 pub const MAX_RECOVERIES: usize = 1 << 12;
+/// Each recovery costs its home an entry, and any number of drivers may be told of the same one. So a home has so many for each step
+/// of its node's window, and only the least while it seems to be down or has stalled.
+pub const RECOVERIES_PER_STEP: usize = 4;
+pub const LEAST_RECOVERIES: usize = 4;
 /// A hint is taken for an [echo](crate::echoes) for this long after the first of its kind, and so many are remembered for so long.
 pub const ECHO_MS: Millis = 400;
 pub const MAX_ECHOES: usize = 1 << 16;
@@ -83,6 +87,8 @@ pub const QUICK_TRIES_MS: Millis = 250;
 /// snapshot waits for them, and leaders name those that grow old.
 pub const FORGET_AFTER_MS: (Millis, Millis) = (10, 200);
 pub const FORGOTTEN_AT_ONCE: usize = 1_000;
+/// A `Forget` that fails is gathered again for this long. To clear those outcomes away would take two entries for each.
+pub const FORGETTING_MS: Millis = 2 * CLEARING_PATIENCE_MS;
 
 /// The sets of counters of how often keys are written, the counters in each, and the writes after which all are halved. So one in
 /// a hundred payments of four keys each counts 20 to 40.

@@ -68,6 +68,10 @@ impl Window {
         now_ms >= self.last_sent_ms + self.target_ms()
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
     pub fn base_ms(&self) -> Option<Millis> {
         self.base_ms
     }

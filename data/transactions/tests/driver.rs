@@ -602,9 +602,41 @@ fn a_slow_homes_hints_of_an_outcome_are_heeded_only_once_it_has_failed_to_forget
     let hint = Hint { name: decided[0].decisions()[0].name, home: "z".into(), tag: None };
     [100, 900].into_iter().for_each(|ms| rig.driver.handle_old(&mut rig.asked, at(ms), hint.clone()));
     assert!(rig.asked.0.is_empty());
-    rig.driver.absorb(&mut rig.asked, at(900), forget, Err(Failure::Unavailable));
-    [1_000, 1_400].into_iter().for_each(|ms| rig.driver.handle_old(&mut rig.asked, at(ms), hint.clone()));
+    let mut forget = Some(forget);
+    for ms in (900..8_000).step_by(100) {
+        forget
+            .into_iter()
+            .for_each(|it| rig.driver.absorb(&mut rig.asked, at(ms), it, Err(Failure::Unavailable)));
+        rig.driver.advance(&mut rig.asked, at(ms + 20));
+        assert_eq!(rig.count(|step| matches!(step.ask, Ask::Forget(_))), usize::from(ms < 7_000));
+        forget = rig.asked.0.pop().map(|(request, _)| request);
+    }
+    [8_000, 8_400].into_iter().for_each(|ms| rig.driver.handle_old(&mut rig.asked, at(ms), hint.clone()));
     assert!(matches!(&rig.asked.0[..], [(_, TagStep { ask: Ask::Find { .. }, .. })]));
+}
+
+#[test]
+fn a_slow_home_gets_few_recoveries_at_once_and_holds_up_none_of_another() {
+    let mut rig = Rig::default();
+    let begun = |rig: &mut Rig, home: &str, numbers: std::ops::Range<u64>| {
+        rig.asked.0.clear();
+        for name in numbers.map(|number| Name { number, driver: 9 }) {
+            rig.driver.handle_old(
+                &mut rig.asked,
+                at(3_000),
+                Hint { name, home: home.into(), tag: Some("a".into()) },
+            );
+        }
+        rig.asked.0.len()
+    };
+    assert_eq!([begun(&mut rig, "y", 0..1_000), begun(&mut rig, "x", 0..100)], [512, 100]);
+    // One step is quick, and then the node answers none.
+    rig.asked.0.clear();
+    rig.set(&["a", "z"]);
+    rig.answer(NOW, Told::Refused(Fault::ReadsTooMuch));
+    (0..50).for_each(|at| rig.set(&[&format!("b{at}"), "z"]));
+    rig.driver.advance(&mut rig.asked, at(3_000));
+    assert_eq!(begun(&mut rig, "z", 0..1_000), 4);
 }
 
 #[test]

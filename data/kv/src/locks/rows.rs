@@ -99,10 +99,12 @@ pub fn holder_in(key: &[u8], value: &[u8]) -> Option<(Bytes, Name, Holder)> {
 }
 
 /// For the row of a holder or an outcome: a key that no other transaction's row ever has.
-pub fn own_key(key: &[u8], value: &[u8]) -> Option<Bytes> {
+pub fn own_key(key: &[u8], value: &[u8]) -> Option<Key> {
     match *once::after_group(key).first_chunk()? {
-        HOLDER | OUTCOME => Some(key.into()),
-        PACKED => Some([key, value.get(..size_of::<Name>()).unwrap_or_default()].concat().into()),
+        HOLDER | OUTCOME => Some(Key::from_slice(key)),
+        PACKED => {
+            Some(key.iter().chain(value.get(..size_of::<Name>()).unwrap_or_default()).copied().collect())
+        }
         _ => None,
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A leader first names an old row to the router that drives its transaction, which shows by answering that it is alive.
 //! So a transaction that is merely slow is left alone. The other routers get it, in turn, once that one is silent.
+//!
+//! Between distant or busy machines every row outlasts a sweep, and to name them all would make them slower still. So a row of a usual
+//! age is named only to a router that has gone quiet.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +13,7 @@ use countersign_types::command::{Command, Route};
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::wire::transactions::{Hint, MAX_HINTS, TransactionMessage};
 use countersign_types::{Bytes, Millis, Peer, RangeId, Span};
+use foldhash::HashMap;
 
 use crate::executor::Executor;
 use crate::limits::*;
@@ -21,7 +25,9 @@ pub struct Reminders {
     /// The router of each driver, and when that last began something here.
     owners: BTreeMap<u64, (Peer, Millis)>,
     /// When each holder and outcome was first seen, and last named to a router.
-    seen: BTreeMap<Bytes, Seen>,
+    seen: HashMap<Bytes, Seen>,
+    /// Younger rows are likely to end by themselves.
+    usual_ms: Millis,
     swept_ms: Millis,
     sweeps: usize,
     /// For operators: the age of the oldest row that this node leads, its range, and the range of its home.
@@ -32,6 +38,9 @@ pub struct Reminders {
 struct Seen {
     since_ms: Millis,
     named_ms: Millis,
+    swept_ms: Millis,
+    /// Once it has outlasted a sweep.
+    driver: Option<u64>,
 }
 
 impl Reminders {
@@ -69,7 +78,7 @@ impl Reminders {
             (now_ms - self.seen[row].since_ms, tags.map(|tag| executor.env.chain.map().route(Route::At(tag))))
         });
         // A home that is down leaves more than one message holds, and those must not crowd out the others.
-        old.sort_by_key(|(row, _)| self.seen[row].named_ms);
+        old.sort_by_cached_key(|(row, _)| self.seen[row].named_ms);
         let mut messages = BTreeMap::<Peer, Vec<Hint>>::new();
         for (row, hint) in old {
             let Some(router) = self.router_for(&hint, now_ms - self.seen[&row].since_ms, helper, now_ms)
@@ -91,24 +100,45 @@ impl Reminders {
         Ok(())
     }
 
-    /// Returns the rows that the last sweep saw too, in the ranges that this node leads.
+    /// Returns the rows that the last sweep saw too, in the ranges that this node leads, unless they need no word yet.
     fn sweep(
         &mut self,
         Executor { env, replicas, services, .. }: &mut Executor,
     ) -> Result<Vec<(Bytes, Hint)>, DiskError> {
-        let (before, now_ms, mut old) = (std::mem::take(&mut self.seen), env.clock.steady_ms, Vec::new());
+        let (now_ms, mut old) = (env.clock.steady_ms, Vec::new());
+        let is_talking = |driver: u64| {
+            let heard_ms = self.owners.get(&driver).and_then(|(owner, _)| self.routers.get(owner));
+            heard_ms.is_some_and(|heard_ms| now_ms < heard_ms + REMIND_EVERY_MS)
+        };
         services.store.scan(Space::Locks, &Span::default(), false, &mut |key, value| {
             let Some((value, row)) = value.and_then(|it| Some((it, own_key(key, it)?))) else { return true };
-            let earlier = before.get(&row).copied();
-            self.seen.insert(row.clone(), earlier.unwrap_or(Seen { since_ms: now_ms, named_ms: 0 }));
+            let Some(seen) = self.seen.get_mut(&row[..]) else {
+                self.seen.insert(
+                    row[..].into(),
+                    Seen { since_ms: now_ms, named_ms: 0, swept_ms: now_ms, driver: None },
+                );
+                return true;
+            };
+            seen.swept_ms = now_ms;
+            seen.driver = seen.driver.or_else(|| Some(hint(key, value)?.name.driver));
+            if now_ms < seen.since_ms + self.usual_ms && seen.driver.is_some_and(is_talking) {
+                return true;
+            }
             let is_led = |hint: &Hint| {
                 let route = Route::At(hint.tag.as_ref().unwrap_or(&hint.home));
                 let range = replicas.route(env.chain.map().route(route), route);
                 range.and_then(|range| replicas.state(range)).is_some_and(|copy| copy.serves())
             };
-            old.extend(earlier.and_then(|_| hint(key, value)).filter(is_led).map(|hint| (row, hint)));
+            old.extend(hint(key, value).filter(is_led).map(|hint| (row[..].into(), hint)));
             true
         })?;
+        let ended = self.seen.extract_if(|_, it| it.swept_ms != now_ms);
+        let mut ages_ms = Vec::from_iter(ended.map(|(_, it)| it.swept_ms - it.since_ms));
+        self.seen.shrink_to(2 * self.seen.len());
+        self.usual_ms = match ages_ms.len() {
+            ..USUAL_ROWS => 0,
+            count => OLDEST_USUAL_MS.min(2 * *ages_ms.select_nth_unstable(count * 9 / 10).1),
+        };
         Ok(old)
     }
 
