@@ -238,9 +238,12 @@ impl Map {
 
     /// The ranges that have any of these keys, in order.
     pub fn overlapping(&self, span: &Span) -> impl Iterator<Item = RangeId> {
-        let first = self.route(Route::At(&span.start));
-        std::iter::successors(Some(first), |&id| self.ranges.neighbours(id)[1])
-            .take_while(|&id| self.ranges.get(id).is_some_and(|range| span.ends_after(&range.start)))
+        self.onward_from(&span.start).take_while(|(_, start)| span.ends_after(start)).map(|(id, _)| id)
+    }
+
+    /// The range that holds this key and all later ones, with their first keys. It searches only once.
+    pub fn onward_from(&self, key: &[u8]) -> impl Iterator<Item = (RangeId, &[u8])> + use<'_> {
+        self.ranges.onward_from(key)
     }
 
     /// The order that the range has yet to give a receipt for.

@@ -8,9 +8,10 @@ use countersign_types::seal::Key;
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::wire::attempts::{ToDriver, ToNode};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Bytes, Millis, Outbox, ProcessId, Span};
+use countersign_types::{Bytes, Millis, Outbox, ProcessId};
 
 use crate::Router;
+use crate::limits::HELD_BYTES;
 use crate::paths::leaders::candidates;
 
 /// More than the largest cluster can owe, so only replies that no one collects are dropped.
@@ -81,12 +82,17 @@ impl Router {
 
     /// For the range that holds this key and the next ones: the node that its requests would go to, and where it ends.
     pub fn leaders_from(&mut self, key: &Bytes, most: usize) -> Vec<(Option<ProcessId>, Option<Bytes>)> {
-        let keys = Span { start: key.clone(), end: None };
-        let ranges = Vec::from_iter(self.chain.map().overlapping(&keys).take(most));
-        ranges
-            .into_iter()
-            .filter_map(|range| Some((self.choose(range), self.chain.map().span(range)?.end)))
-            .collect()
+        let ends =
+            self.chain.map().onward_from(key).skip(1).map(|(_, start)| Some(Bytes::copy_from_slice(start)));
+        let ranges = Vec::from_iter(
+            self.chain.map().onward_from(key).map(|it| it.0).zip(ends.chain([None])).take(most),
+        );
+        ranges.into_iter().map(|(range, end)| (self.choose(range), end)).collect()
+    }
+
+    /// Whether its requests take so little of its memory that more would have no client's refused.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.table.bytes() < self.share.of(HELD_BYTES) / 3
     }
 
     pub fn poll_cut(&mut self) -> Option<(ProcessId, SnapshotId, CutReply)> {

@@ -153,11 +153,12 @@ impl Router {
     }
 
     pub(crate) fn evacuate(&mut self, now: Now) {
-        while let Some(node) = self.lost.pop_first() {
-            for number in self.table.at(node) {
-                self.abandon(number);
-                self.place(now, number, None);
-            }
+        if self.lost.is_empty() {
+            return;
+        }
+        for number in self.table.at(&std::mem::take(&mut self.lost)) {
+            self.abandon(number);
+            self.place(now, number, None);
         }
     }
 

@@ -5,7 +5,7 @@
 //! slab, where a new request takes the place that was freed last, and is still in the processor's cache.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use countersign_types::encoded::{EncodedCommand, Form};
 use countersign_types::spent::{Phase, Stopwatch};
@@ -417,10 +417,12 @@ impl Table {
         None
     }
 
-    /// The requests that are at `node` in any stage, oldest first. Reads the whole table.
-    pub fn at(&self, node: ProcessId) -> Vec<u64> {
-        let stages = [Stage::Queued(node), Stage::Sent(node), Stage::Resting(node)];
-        self.select(|it| stages.contains(&it.stage))
+    /// The requests that are at these nodes in any stage, oldest first. Reads the whole table.
+    pub fn at(&self, nodes: &BTreeSet<ProcessId>) -> Vec<u64> {
+        self.select(|it| match it.stage {
+            Stage::Queued(node) | Stage::Sent(node) | Stage::Resting(node) => nodes.contains(&node),
+            Stage::Parked => false,
+        })
     }
 
     /// The same for any test.

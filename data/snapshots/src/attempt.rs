@@ -44,6 +44,18 @@ pub enum Lost {
     Unpaused(Millis),
 }
 
+type Counts = fn(&Attempt, &ProcessId) -> bool;
+
+/// How far a round has got in checking the ranges for voters that are not armed. The nodes that count only become more, so a
+/// range that has passed need not be looked at again.
+#[derive(Default)]
+struct Check {
+    reached: Bytes,
+    /// When it last looked, and whether the range that it has reached has stopped it.
+    looked_ms: Option<Millis>,
+    is_stopped: bool,
+}
+
 pub struct Attempt {
     moment: Moment,
     pub id: attempt::Attempt,
@@ -69,8 +81,7 @@ pub struct Attempt {
     behind: Option<Epoch>,
     /// The map's, at first.
     height: Height,
-    /// When the ranges were last checked for voters that are not armed.
-    checked_ms: Option<Millis>,
+    check: Check,
 }
 
 impl Attempt {
@@ -102,7 +113,7 @@ impl Attempt {
             unfinished: 0,
             behind: None,
             height: map.height(),
-            checked_ms: None,
+            check: Check::default(),
         }
     }
 
@@ -158,7 +169,7 @@ impl Attempt {
 
     fn begin(&mut self, round: Round, router: &Router, now_ms: Millis) {
         (self.round, self.heard_ms, self.resend) = (round, now_ms, (now_ms, RESEND_MS / 2));
-        (self.began_ms[round as usize], self.checked_ms) = (Some(now_ms), None);
+        (self.began_ms[round as usize], self.check) = (Some(now_ms), Check::default());
         self.awaited = live_nodes(router).into_iter().collect();
     }
 
@@ -185,10 +196,11 @@ impl Attempt {
                 let is_overdue = taken_ms >= arming_ms(members);
                 // A leader that is not armed may log an unmarked write that no node has listed.
                 let is_quiet = is_overdue || self.is_quiet(router, pause_factor(members), now_ms);
-                if is_quiet && self.has_enough(router, |it, node| it.armings.contains_key(node), now_ms) {
-                    self.begin(Round::Pause, router, now_ms);
-                } else if is_overdue {
-                    return Some(Err(Lost::Unarmed));
+                let is_armed: Counts = |it, node| it.armings.contains_key(node);
+                match if is_quiet { self.has_enough(router, is_armed, now_ms) } else { None } {
+                    Some(true) => self.begin(Round::Pause, router, now_ms),
+                    Some(false) if is_overdue => return Some(Err(Lost::Unarmed)),
+                    _ => {}
                 }
             }
             Round::Pause if taken_ms >= self.terms.pause_ms && self.entrants.values().any(|it| !it) => {
@@ -206,7 +218,12 @@ impl Attempt {
     }
 
     fn send(&mut self, router: &mut Router, now_ms: Millis) {
-        if now_ms < self.resend.0 {
+        // While lists still come, those that are missing are mostly on their way. Second copies would be in the pause's.
+        let is_hearing = self.round == Round::Arm
+            && is_large(router)
+            && !self.armings.is_empty()
+            && now_ms < self.heard_ms + NODES_SILENT_MS;
+        if now_ms < self.resend.0 || is_hearing {
             return;
         }
         let gap_ms = match self.round {
@@ -252,38 +269,32 @@ impl Attempt {
         self.awaited.is_empty() || now_ms >= self.heard_ms + NODES_SILENT_MS * factor || are_all_down()
     }
 
-    /// Whether no range could have answered a read without a node that `counts`.
-    fn has_enough(&mut self, router: &Router, counts: fn(&Self, &ProcessId) -> bool, now_ms: Millis) -> bool {
+    /// Whether no range could have answered a read without a node that `counts`. `None` until it has been through the ranges.
+    fn has_enough(&mut self, router: &Router, counts: Counts, now_ms: Millis) -> Option<bool> {
         let map = router.log().map();
         let (counted, others): (Vec<_>, Vec<_>) =
             map.charter().with_role(Role::Node).partition(|node| counts(self, node));
         if others.len() <= 1 && !counted.is_empty() {
-            return true;
+            return Some(true);
         }
-        // The router's clients wait while it goes through the ranges.
-        let rest_ms = CHECK_EVERY_MS * pause_factor(map.serving_members());
-        if !self.awaited.is_empty() && self.checked_ms.is_some_and(|it| now_ms < it + rest_ms) {
-            return false;
-        }
-        self.checked_ms = Some(now_ms);
-        self.unguarded(&others, map).next().is_none()
-    }
-
-    /// The ranges in which these nodes may have been a majority.
-    fn unguarded(&self, nodes: &[ProcessId], map: &Map) -> impl Iterator<Item = RangeId> {
-        let mut is_such = vec![false; map.charter().members.len()];
-        nodes.iter().for_each(|node| is_such[usize::from(node.0)] = true);
-        map.ranges().filter(move |&range| {
-            let is_such = |node: ProcessId| is_such[usize::from(node.0)];
-            let Some(one) = map.voters(range).iter().map(|seat| seat.node).find(|&node| is_such(node)) else {
-                return false;
+        let Check { looked_ms, is_stopped, .. } = self.check;
+        let rest_ms = match (is_stopped, self.awaited.is_empty()) {
+            (true, true) => 0,
+            (true, false) => CHECK_EVERY_MS * pause_factor(map.serving_members()),
+            (false, _) => 1,
+        };
+        if looked_ms.is_none_or(|it| now_ms >= it + rest_ms) {
+            let is_unguarded = unguarded(&others, map, self.height);
+            let mut ranges = map.onward_from(&self.check.reached).enumerate();
+            let Some((_, (range, start))) =
+                ranges.find(|&(at, it)| at == CHECKED_AT_ONCE || is_unguarded(it.0))
+            else {
+                return Some(true);
             };
-            // A voter that has left meanwhile was of the range's window, and of another rack.
-            let rack = |node| map.charter().member(node).map(|it| &it.rack);
-            let may_have_voted = |&node: &ProcessId| is_such(node) && rack(node) != rack(one);
-            map.may_lack_majority(range, is_such)
-                || (map.has_changed_since(range, self.height) && map.window(range).iter().any(may_have_voted))
-        })
+            let (reached, is_stopped) = (Bytes::copy_from_slice(start), is_unguarded(range));
+            self.check = Check { reached, looked_ms: Some(now_ms), is_stopped };
+        }
+        self.check.is_stopped.then_some(false)
     }
 
     /// For an attempt that too few nodes were armed for.
@@ -291,13 +302,10 @@ impl Attempt {
         let map = router.log().map();
         let unarmed =
             Vec::from_iter(map.charter().with_role(Role::Node).filter(|it| !self.armings.contains_key(it)));
-        let starts = Vec::from_iter(self.unguarded(&unarmed, map).filter_map(|it| Some(map.span(it)?.start)));
-        let ranges = starts.len() as u64;
-        starts.into_iter().min().map_or(Refusal::Interrupted, |first| Refusal::Unanswered { ranges, first })
-    }
-
-    pub fn is_pausing(&self) -> bool {
-        self.round == Round::Pause
+        let is_unguarded = unguarded(&unarmed, map, self.height);
+        let mut ranges = map.onward_from(&[]).filter(|it| is_unguarded(it.0));
+        let Some((_, first)) = ranges.next() else { return Refusal::Interrupted };
+        Refusal::Unanswered { ranges: 1 + ranges.count() as u64, first: Bytes::copy_from_slice(first) }
     }
 
     /// Keeps nodes armed while the ranges are asked, and tells those that have restarted of the moment. Later it repeats the end.
@@ -333,12 +341,11 @@ impl Attempt {
         let members = router.log().map().serving_members();
         let is_over = self.awaited.is_empty() || self.taken_ms(now_ms) >= arming_ms(members);
         let is_worth_checking = self.awaited.len() <= 1 || now_ms >= self.heard_ms + CHECK_EVERY_MS;
-        if (is_over || is_worth_checking)
-            && self.has_enough(router, |it, node| it.stayed.contains(node), now_ms)
-        {
-            return Some(true);
+        if !is_over && !is_worth_checking {
+            return None;
         }
-        is_over.then_some(false)
+        self.has_enough(router, |it, node| it.stayed.contains(node), now_ms)
+            .filter(|&is_made| is_made || is_over)
     }
 
     /// Ends any pause, and has nodes open the snapshot in no more ranges.
@@ -370,6 +377,23 @@ impl Attempt {
             asked_again = self.listed.corrections(),
             "{end}"
         );
+    }
+}
+
+/// Tells the ranges in which these nodes may have been a majority since that height.
+fn unguarded(nodes: &[ProcessId], map: &Map, height: Height) -> impl Fn(RangeId) -> bool {
+    let mut is_such = vec![false; map.charter().members.len()];
+    nodes.iter().for_each(|node| is_such[usize::from(node.0)] = true);
+    move |range| {
+        let is_such = |node: ProcessId| is_such[usize::from(node.0)];
+        let Some(one) = map.voters(range).iter().map(|seat| seat.node).find(|&node| is_such(node)) else {
+            return false;
+        };
+        // A voter that has left meanwhile was of the range's window, and of another rack.
+        let rack = |node| map.charter().member(node).map(|it| &it.rack);
+        let may_have_voted = |&node: &ProcessId| is_such(node) && rack(node) != rack(one);
+        map.may_lack_majority(range, is_such)
+            || (map.has_changed_since(range, height) && map.window(range).iter().any(may_have_voted))
     }
 }
 

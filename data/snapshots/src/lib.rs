@@ -12,7 +12,7 @@ mod limits;
 mod listed;
 mod operation;
 mod round;
-mod sorting;
+mod walk;
 mod window;
 
 use std::collections::VecDeque;
@@ -23,7 +23,7 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Hash, Millis, Now, Span};
 use slab::Slab;
 
-use limits::{BATCH_REQUESTS, MAX_COMMANDS, PROMPT_MS, REQUESTS, REVIEW_MS};
+use limits::{BATCH_REQUESTS, MAX_COMMANDS, PROMPT_MS, REQUESTS, REQUESTS_AT_ONCE, REVIEW_MS};
 pub use operation::extra_ms;
 use operation::{Next, Operation};
 use window::Window;
@@ -50,6 +50,8 @@ pub struct Driver {
     stuck: usize,
     reviewed_ms: Millis,
     window: Window,
+    /// The time of the last turn in which it sent requests, and how many those were.
+    burst: (Millis, usize),
     /// The batches that wait for room.
     unsent: VecDeque<(usize, Vec<Span>)>,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
@@ -58,11 +60,22 @@ pub struct Driver {
 impl Driver {
     /// `seed` must differ from every other driver's, since snapshots are named from it.
     pub fn new(seed: u64) -> Self {
-        let (operations, requests, window, unsent, done) = Default::default();
-        Self { seed, ids_drawn: 0, operations, requests, stuck: 0, reviewed_ms: 0, window, unsent, done }
+        let (operations, requests, window, burst, unsent, done) = Default::default();
+        Self {
+            seed,
+            ids_drawn: 0,
+            operations,
+            requests,
+            stuck: 0,
+            reviewed_ms: 0,
+            window,
+            burst,
+            unsent,
+            done,
+        }
     }
 
-    /// As [`Router::submit`]. The top 50 bits of `tag` must not all be set.
+    /// As [`Router::submit`]. The top 47 bits of `tag` must not all be set.
     pub fn submit(&mut self, router: &mut Router, now: Now, tag: u64, command: Command) {
         assert!(tag < FIRST_OWN_TAG, "the tag is one of the driver's own");
         match command {
@@ -144,7 +157,8 @@ impl Driver {
             let awaited = self.requests.iter().map(|(_, it)| (it.place, &it.span)).chain(unsent);
             let first_awaited =
                 || awaited.filter(|(of, _)| *of == place).map(|(_, span)| span.start.clone()).next();
-            match operation.next(router, (now, may_linger), fresh_id, first_awaited) {
+            let is_unsent = self.unsent.iter().any(|(of, _)| *of == place);
+            match operation.next(router, (now, may_linger, is_unsent), fresh_id, first_awaited) {
                 Next::Wait => return,
                 Next::Ask(groups) => self.unsent.extend(groups.into_iter().map(|spans| (place, spans))),
                 Next::Answer(managed) => self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed))))),
@@ -158,8 +172,13 @@ impl Driver {
         if !self.unsent.is_empty() && now.steady_ms >= self.reviewed_ms + REVIEW_MS {
             self.find_stuck(router, now.steady_ms);
         }
-        while self.requests.len() < (self.window.requests(members) + self.stuck).min(*REQUESTS.end())
-            && !self.unsent.is_empty()
+        if self.burst.0 != now.steady_ms {
+            self.burst = (now.steady_ms, 0);
+        }
+        while !self.unsent.is_empty()
+            && self.burst.1 < REQUESTS_AT_ONCE
+            && self.requests.len() < (self.window.requests(members) + self.stuck).min(*REQUESTS.end())
+            && (self.requests.len() < *REQUESTS.start() || router.has_room_to_spare())
         {
             // What a command clears away after its answer can wait.
             let is_awaited =
@@ -171,6 +190,7 @@ impl Driver {
                 let request = Request { place: *place, span, since_ms: now.steady_ms, is_stuck: false };
                 let tag = FIRST_OWN_TAG + self.requests.insert(request) as u64;
                 router.submit(now, tag, Command::Snapshot(Box::new(step)));
+                self.burst.1 += 1;
             }
             if spans.is_empty() {
                 self.unsent.remove(next);

@@ -10,8 +10,10 @@ pub const MAX_COMMANDS: usize = 8;
 pub const BATCH_REQUESTS: usize = 512;
 /// Clients' requests queue behind the driver's, so it sends the next batch only when few are unanswered. How few
 /// begins at the first of these for each member, and grows towards the second while replies are prompt.
-pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 16..=32;
-pub const REQUESTS: RangeInclusive<usize> = 128..=15_360;
+pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 16..=64;
+pub const REQUESTS: RangeInclusive<usize> = 128..=49_152;
+/// A turn of the router sends about so many at most. Its clients wait for those, and later for as many replies.
+pub const REQUESTS_AT_ONCE: usize = 2_048;
 /// A reply is prompt if it takes at most this many times as long as those in the smallest window did.
 pub const PROMPT_FACTOR: Millis = 2;
 /// The bounds on that. A request and its entry cross four links, each of which may gather its writes for 32 ms. And a
@@ -25,10 +27,10 @@ pub const REVIEW_MS: Millis = 100;
 pub const ASK_AGAIN_MS: Millis = 200;
 /// A command that has had its answer asks only so many of them, so that all such fill half of the smallest window.
 pub const LINGERING_REQUESTS: usize = *REQUESTS.start() / MAX_COMMANDS;
-/// A round sorts the map's ranges by leader, so many at a time and with this rest between. The router's clients wait
-/// meanwhile, and a million at once would hold them up for most of a second.
+/// A round sorts so many of the map's ranges by leader, and the next ones once it has sent their requests.
 pub const SORTED_AT_ONCE: usize = 16_384;
-pub const SORT_EVERY_MS: Millis = 20;
+/// A turn checks so many ranges for voters that are not armed.
+pub const CHECKED_AT_ONCE: usize = 32_768;
 /// Busy sessions have this long to enrol before nodes are armed. It grows by a large cluster's `slow_pause_factor`.
 pub const INVITE_MS: Millis = 20;
 /// Sessions pause for at most this long in a command's first attempt. It grows by `pause_factor`.

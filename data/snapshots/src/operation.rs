@@ -14,7 +14,6 @@ use crate::cut::{self, Cut, Ended};
 use crate::limits::{LOST_ATTEMPTS, OVERTAKEN_MS};
 use crate::listed::Unproved;
 use crate::round::Round;
-use crate::sorting::Sorting;
 
 /// The time that a command gets beyond its router's patience, since it has to ask every range.
 pub fn extra_ms(router: &Router) -> Millis {
@@ -34,12 +33,10 @@ pub enum Next {
 enum Stage {
     /// Before an attempt, or after the last.
     Idle,
-    /// Until the attempt's moment. The ranges are sorted meanwhile.
-    Moment(Sorting),
+    /// Until the attempt's moment.
+    Moment,
     /// UNTIL-SIGNED: the same, with nodes that pause.
     Nodes(Cut),
-    /// Before a round of this phase.
-    Sorting(Phase, Sorting),
     Ranges(Round),
     /// These ranges have the snapshot. Nodes have yet to say that they were armed until then.
     Proved(Vec<Span>),
@@ -127,7 +124,7 @@ impl Operation {
         if let Stage::Ranges(round) = &mut self.stage
             && round.is_lost()
         {
-            round.awaited -= withdraw();
+            (round.unasked, round.awaited) = (None, round.awaited - withdraw());
         }
     }
 
@@ -140,11 +137,11 @@ impl Operation {
     }
 
     /// Call it until it says to wait or to end. If it `may_linger`, it goes on after its answer until every range has dropped
-    /// what it failed to make.
+    /// what it failed to make. It takes more ranges from the map only once none `is_unsent`.
     pub fn next(
         &mut self,
         router: &mut Router,
-        (now, may_linger): (Now, bool),
+        (now, may_linger, is_unsent): (Now, bool, bool),
         mut fresh_id: impl FnMut(Owner) -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
@@ -176,25 +173,21 @@ impl Operation {
                     if router.log().charter().has(Feature::SnapshotEpochs) {
                         let attempt = Attempt::new(self.cut, (self.epoch, self.has_paused), router, now);
                         (self.epoch, self.attempt, self.stage) =
-                            (attempt.id.epoch, Some(attempt.into()), Stage::Moment(Sorting::default()));
+                            (attempt.id.epoch, Some(attempt.into()), Stage::Moment);
                     } else {
                         self.stage = Stage::Nodes(Cut::new(self.cut, router, now_ms));
                     }
                 }
-                (Stage::Moment(sorting), Manage::Create { life_ms, .. }) => {
+                (Stage::Moment, Manage::Create { life_ms, .. }) => {
                     let attempt = self.attempt.as_mut().expect("it is at that stage");
                     let late = is_late.then_some(Err(Lost::Unarmed));
                     match late.or_else(|| attempt.advance(router, now_ms)) {
-                        None if attempt.is_pausing() => return Next::Wait,
-                        None => {
-                            sorting.take_piece(router, now_ms);
-                            return Next::Wait;
-                        }
+                        None => return Next::Wait,
                         Some(Ok(())) => {
                             self.id = attempt.id.snapshot;
-                            self.stage = Stage::Sorting(Phase::Keep { life_ms }, std::mem::take(sorting));
+                            self.ask(Phase::Keep { life_ms });
                         }
-                        Some(Err(lost)) => self.lose(lost, router, now_ms),
+                        Some(Err(lost)) => self.lose(lost, is_last_attempt, router, now_ms),
                     }
                 }
                 (Stage::Proved(spans), _) => {
@@ -232,16 +225,17 @@ impl Operation {
                         }
                     }
                 }
-                (Stage::Moment(_) | Stage::Nodes(_), _) => {
+                (Stage::Moment | Stage::Nodes(_), _) => {
                     unreachable!("only a new snapshot has a moment to fix")
                 }
-                (Stage::Sorting(phase, sorting), _) => {
-                    let Some(groups) = sorting.advance(router, now_ms) else { return Next::Wait };
-                    self.stage = Stage::Ranges(Round::new(*phase, groups.iter().map(Vec::len).sum()));
-                    return Next::Ask(groups);
+                (Stage::Ranges(round), _)
+                    if round.unasked.is_some() && (round.awaited == 0 || !is_unsent) =>
+                {
+                    return Next::Ask(round.take_piece(router));
                 }
                 (Stage::Ranges(round), _) if round.awaited > 0 => {
-                    let silence = (is_late && !self.is_answered).then(|| round.silence(first_awaited()));
+                    let awaited = || Some((first_awaited()?, router.log().map().range_count()));
+                    let silence = (is_late && !self.is_answered).then(|| round.silence(awaited()));
                     return silence
                         .flatten()
                         .map_or(Next::Wait, |refusal| self.answer(Managed::Refused(refusal)));
@@ -296,7 +290,7 @@ impl Operation {
     }
 
     /// No range can have opened anything.
-    fn lose(&mut self, lost: Lost, router: &mut Router, now_ms: Millis) {
+    fn lose(&mut self, lost: Lost, is_last: bool, router: &mut Router, now_ms: Millis) {
         let end = match lost {
             Lost::Behind(epoch) => {
                 // Two drivers that overtake each other must not do so again.
@@ -311,12 +305,14 @@ impl Operation {
         };
         self.attempt.iter().for_each(|it| it.log(end, router, now_ms));
         self.forget(router, now_ms);
-        let refusal = self.attempt.as_ref().filter(|_| lost == Lost::Unarmed).map(|it| it.refusal(router));
+        // It goes through all ranges for that, so only if a client will hear it.
+        let attempt = self.attempt.as_ref().filter(|_| is_last && lost == Lost::Unarmed);
+        let refusal = attempt.map(|it| it.refusal(router));
         (self.stage, self.refusal) = (Stage::Idle, refusal.or(Some(Refusal::Interrupted)));
     }
 
     fn ask(&mut self, phase: Phase) {
-        self.stage = Stage::Sorting(phase, Sorting::default());
+        self.stage = Stage::Ranges(Round::new(phase, phase.keeps() && self.id.is_backups()));
     }
 
     fn drop_lost(&mut self) {
@@ -339,7 +335,7 @@ impl Operation {
                 let has_lapsed = now_ms >= self.attempted_ms + UNKEPT_LIFE_MS + extra_ms(router);
                 self.refusal = round.shortfall().or(has_lapsed.then_some(Refusal::Interrupted));
                 if self.refusal.is_some() || self.is_answered {
-                    let (answered, lacking) = (round.spans.len(), round.spans.len() - round.holding);
+                    let (answered, lacking) = (round.answered, round.answered - round.holding);
                     tracing::info!(snapshot = %self.id, answered, lacking, "ranges did not keep a snapshot");
                     self.attempt
                         .iter()
@@ -348,7 +344,7 @@ impl Operation {
                     (self.stage, self.has_paused) = (Stage::Failed, true);
                     return None;
                 }
-                let spans = if self.id.is_backups() { round.spans } else { Vec::new() };
+                let spans = round.spans.unwrap_or_default();
                 if self.attempt.is_some() {
                     self.stage = Stage::Proved(spans);
                     return None;

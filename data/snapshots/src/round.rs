@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use countersign_router::Router;
 use countersign_types::command::Reply;
 use countersign_types::snapshot::{Listed, Phase, RangeReply, Refusal, SnapshotId};
 use countersign_types::{Bytes, Failure, Millis, Span};
 
 use crate::limits::{ASK_AGAIN_MS, LINGERING_REQUESTS};
+use crate::walk::Walk;
 
 pub struct Round {
     pub phase: Phase,
+    /// The ranges that it has not come to yet. They are not among the awaited.
+    pub unasked: Option<Walk>,
     pub awaited: usize,
-    /// The ranges that have answered. Once none is awaited or silent, they cover every key.
-    pub spans: Vec<Span>,
+    pub answered: usize,
+    /// The ranges that have answered, if they are wanted. Once none is unasked, awaited or silent, they cover every key.
+    pub spans: Option<Vec<Span>>,
     pub holding: usize,
     /// The ranges that gave no reply.
     silent: Vec<Span>,
@@ -28,12 +33,14 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(phase: Phase, awaited: usize) -> Self {
-        let (spans, holding, silent, again_ms, refusal, has_full_list, open) = Default::default();
+    pub fn new(phase: Phase, wants_spans: bool) -> Self {
+        let (awaited, answered, holding, silent, again_ms, refusal, has_full_list, open) = Default::default();
         Self {
             phase,
+            unasked: Some(Walk::default()),
             awaited,
-            spans,
+            answered,
+            spans: wants_spans.then(Vec::new),
             holding,
             silent,
             again_ms,
@@ -42,6 +49,14 @@ impl Round {
             has_full_list,
             open,
         }
+    }
+
+    /// The next ranges to ask, grouped by node.
+    pub fn take_piece(&mut self, router: &mut Router) -> Vec<Vec<Span>> {
+        let (groups, rest) = self.unasked.take().map(|it| it.take_piece(router)).unwrap_or_default();
+        self.unasked = rest;
+        self.awaited += groups.iter().map(Vec::len).sum::<usize>();
+        groups
     }
 
     /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
@@ -69,7 +84,10 @@ impl Round {
             *ranges += usize::from(listed.is_whole);
         }
         let rest = end.clone().map(|start| Span { start, end: span.end.clone() });
-        self.spans.push(span.intersection(&Span { start: Bytes::new(), end }));
+        self.answered += 1;
+        if let Some(spans) = &mut self.spans {
+            spans.push(span.intersection(&Span { start: Bytes::new(), end }));
+        }
         rest.filter(|rest| !rest.is_empty()).inspect(|_| self.awaited += 1)
     }
 
@@ -80,7 +98,7 @@ impl Round {
 
     /// Whether a range has said that it lacks the snapshot which this round is to keep.
     pub fn is_lost(&self) -> bool {
-        self.phase.keeps() && self.holding < self.spans.len()
+        self.phase.keeps() && self.holding < self.answered
     }
 
     /// Once none is awaited: the silent ranges, when it is time to ask them again.
@@ -103,22 +121,24 @@ impl Round {
         Some(self.silent.drain(..self.awaited).collect())
     }
 
-    /// `first_awaited` is needed only before the round is over.
-    pub fn silence(&self, first_awaited: Option<Bytes>) -> Option<Refusal> {
+    /// Before the round is over, it needs the first key of a range that it awaits, and the number of all ranges.
+    pub fn silence(&self, awaited: Option<(Bytes, usize)>) -> Option<Refusal> {
+        let (first_awaited, all) = awaited.unzip();
         let first = self.silent.iter().map(|span| span.start.clone()).chain(first_awaited).min()?;
-        let ranges = (self.silent.len() + self.awaited) as u64;
+        let unasked = self.unasked.as_ref().zip(all).map_or(0, |(walk, all)| all.saturating_sub(walk.taken));
+        let ranges = (self.silent.len() + self.awaited + unasked) as u64;
         self.refusal.clone().or(Some(Refusal::Unanswered { ranges, first }))
     }
 
     /// Why not every range has the snapshot.
     pub fn shortfall(&self) -> Option<Refusal> {
         let cause = if self.has_full_list { Refusal::TooMany } else { Refusal::Interrupted };
-        self.silence(None).or((self.holding < self.spans.len()).then_some(cause))
+        self.silence(None).or((self.holding < self.answered).then_some(cause))
     }
 
     pub fn listed(&self) -> Vec<Listed> {
         let mark =
-            |(listed, ranges): &(Listed, usize)| Listed { is_whole: *ranges == self.spans.len(), ..*listed };
+            |(listed, ranges): &(Listed, usize)| Listed { is_whole: *ranges == self.answered, ..*listed };
         let mut listed: Vec<_> = self.open.values().map(mark).collect();
         listed.sort_by_key(|listed| std::cmp::Reverse(listed.age_ms));
         listed
@@ -134,9 +154,13 @@ mod tests {
         Ok(Reply::Snapshot(Box::new(reply)))
     }
 
+    fn asking(phase: Phase, awaited: usize) -> Round {
+        Round { unasked: None, awaited, ..Round::new(phase, false) }
+    }
+
     fn after_one_failure(lower_holds: bool) -> (Round, Span) {
         let (mut round, upper) =
-            (Round::new(Phase::Keep { life_ms: 1 }, 2), Span { start: "m".into(), end: None });
+            (asking(Phase::Keep { life_ms: 1 }, 2), Span { start: "m".into(), end: None });
         round.absorb(Span { start: "".into(), end: Some("m".into()) }, answer(Some("m"), lower_holds));
         round.absorb(upper.clone(), Err(Failure::Overloaded));
         (round, upper)
@@ -148,12 +172,12 @@ mod tests {
         assert!(round.is_worth_repeating());
         assert_eq!([round.repeat(0), round.repeat(ASK_AGAIN_MS)], [None, Some(vec![upper.clone()])]);
         round.absorb(upper, answer(None, true));
-        assert_eq!((round.awaited, round.shortfall(), round.spans.len()), (0, None, 2));
+        assert_eq!((round.awaited, round.shortfall(), round.answered), (0, None, 2));
     }
 
     #[test]
     fn a_round_that_lingers_asks_few_ranges_in_turn_until_they_reply() {
-        let mut round = Round::new(Phase::Drop, 200);
+        let mut round = asking(Phase::Drop, 200);
         for at in 0..200 {
             let span = Span { start: vec![at].into(), end: Some(vec![at + 1].into()) };
             round.absorb(span, Err(Failure::Unavailable));
@@ -170,7 +194,7 @@ mod tests {
             }
         }
         assert_eq!(lots, [(0, 16), (16, 16), (32, 16), (48, 16), (64, 32), (96, 64), (160, 72)]);
-        assert_eq!(round.spans.len(), 200);
+        assert_eq!(round.answered, 200);
     }
 
     #[test]

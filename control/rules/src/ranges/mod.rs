@@ -100,6 +100,11 @@ impl Ranges {
         Some(Span { start: Bytes::copy_from_slice(start), end })
     }
 
+    pub fn onward_from(&self, key: &[u8]) -> impl Iterator<Item = (RangeId, &[u8])> + use<'_> {
+        let first = self.routes.search(&self.slots, key).unwrap_or_else(|next| next.saturating_sub(1));
+        (first..).map_while(|at| self.routes.get(at)).map(|id| (id, &*self.slots[id.0 as usize].start))
+    }
+
     /// The ranges just below and just above this one.
     pub fn neighbours(&self, id: RangeId) -> [Option<RangeId>; 2] {
         let position = self.get(id).and_then(|range| self.routes.search(&self.slots, &range.start).ok());

@@ -97,6 +97,10 @@ impl Routes {
         let by_key = |route: &Route| {
             route.prefix().cmp(&sought.prefix()).then_with(|| start(ranges, route.id()).cmp(key))
         };
+        // A range's own first key would otherwise cost a second search, over half of the routes.
+        if by_key(&self.all[first]).is_eq() {
+            return Ok(first);
+        }
         self.all[first..].binary_search_by(by_key).map(|at| first + at).map_err(|at| first + at)
     }
 

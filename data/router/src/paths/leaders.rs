@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 
 use countersign_rules::Map;
-use countersign_types::order::{Order, Task};
+use countersign_types::order::{Order, Shape, Task};
 use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
@@ -21,8 +21,9 @@ pub type Candidates = SmallVec<[ProcessId; 8]>;
 /// The nodes that may lead `range`, likeliest first. The destination of an open move is among them, since
 /// it votes before the map says so.
 pub fn candidates(map: &Map, range: RangeId) -> Candidates {
+    // The map would have to search for the rest of its shape.
     let mut nodes: Candidates =
-        map.shape(range).map(|shape| shape.succession().collect()).unwrap_or_default();
+        Shape { range, voters: map.voters(range), ..Shape::default() }.succession().collect();
     nodes.extend(map.arriving(range).iter().map(|seat| seat.node));
     nodes.sort_by_key(|&node| map.is_dead(node));
     nodes
