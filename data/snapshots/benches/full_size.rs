@@ -135,6 +135,9 @@ fn pong(sent_ms: Option<Millis>, head: Head) -> HealthMessage {
 fn run(count: usize, ranges: u64, slowness: u32) {
     let (mut router, mut driver, mut out) = (open(count, ranges), Driver::new(1), Outbox::default());
     let nodes = Nodes::new(count, &router);
+    // As in a router that has served for a while.
+    nodes.copies.keys().for_each(|&node| _ = router.key_with(node));
+    router.leaders_from(&Bytes::new(), usize::MAX);
     let (mut time, mut tick, mut work, mut longest) = <(Duration, Duration, Duration, Duration)>::default();
     let (mut coming, mut bytes) = (VecDeque::<(Duration, ProcessId, Vec<u8>)>::new(), 0);
     let create = Manage::Create { owner: Owner::default(), life_ms: USUAL_LIFE_MS };

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use countersign_router::Router;
 use countersign_rules::Map;
 use countersign_types::attempt::{self, Epoch, LastChange, Moment, epoch_at, epochs};
-use countersign_types::command::Route;
 use countersign_types::moment::Digest;
 use countersign_types::snapshot::{Phase, Refusal, SnapshotId, arming_ms, pause_factor, slow_pause_factor};
 use countersign_types::wire::attempts::{
@@ -107,7 +106,7 @@ impl Attempt {
             armings: BTreeMap::new(),
             stayed: BTreeSet::new(),
             entrants: BTreeMap::new(),
-            listed: Listed::new(map.next_range_id()),
+            listed: Listed::default(),
             defied: BTreeSet::new(),
             first_pass_ms: None,
             unfinished: 0,
@@ -132,7 +131,7 @@ impl Attempt {
             // After the moment, a list could name a change that was sent after it.
             ToDriver::Armed { arming, changes } if is_early || self.round == Round::Pause => {
                 if self.armings.insert(node, arming).is_none() {
-                    self.listed.add(changes);
+                    self.listed.add(node, changes);
                 }
                 self.round == Round::Arm
             }
@@ -318,12 +317,12 @@ impl Attempt {
 
     /// The step for the range that begins at `start`.
     pub fn proof(&self, start: &Bytes, life_ms: Millis, router: &Router) -> Phase {
-        let after = self.listed.guess(start, router.log().map().route(Route::At(start)));
+        let after = self.listed.guess(start, router);
         Phase::Prove { life_ms, moment: self.moment, after }
     }
 
-    pub fn note_unproved(&mut self, start: &Bytes, after: LastChange) -> Unproved {
-        let why = self.listed.correct(start, after);
+    pub fn note_unproved(&mut self, start: &Bytes, after: LastChange, router: &Router) -> Unproved {
+        let why = self.listed.correct(start, after, router);
         self.unfinished += usize::from(matches!(why, Unproved::Unfinished));
         why
     }

@@ -118,7 +118,7 @@ impl Driver {
         self.stuck -= usize::from(is_stuck);
         self.window.note_reply(now.steady_ms - since_ms, router.log().charter().members.len());
         // The range has split since the span was learnt, or needs another proof.
-        if let Some(rest) = self.operations[place].1.absorb(span, result) {
+        if let Some(rest) = self.operations[place].1.absorb(span, result, router) {
             self.unsent.push_back((place, vec![rest]));
         }
         let unsent = self.unsent.iter_mut().filter(|(of, _)| *of == place);

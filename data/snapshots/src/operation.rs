@@ -103,12 +103,14 @@ impl Operation {
     }
 
     /// As [`Round::absorb`].
-    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>) -> Option<Span> {
+    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>, router: &Router) -> Option<Span> {
         let Stage::Ranges(round) = &mut self.stage else { unreachable!("a round waits for all its results") };
         let (Ok(Reply::Unproved(after)), Some(attempt)) = (&result, &mut self.attempt) else {
             return round.absorb(span, result);
         };
-        match attempt.note_unproved(&span.start, *after) {
+        // It takes all the lists to find that a change is in none, and one such range decides.
+        let why = (!round.is_lost()).then(|| attempt.note_unproved(&span.start, *after, router));
+        match why.unwrap_or(Unproved::Unlisted) {
             Unproved::Misguessed => Some(span),
             Unproved::Unfinished => round.absorb(span, Err(Failure::Unavailable)),
             Unproved::Unlisted => {
