@@ -117,19 +117,20 @@ impl Teller {
         }
     }
 
-    /// Also returns how many routers broke off before one answered.
-    pub fn create_snapshot_amid_crashes(&mut self) -> (String, usize) {
-        let mut broken = 0;
+    /// Also returns how it failed before a router gave a token.
+    pub fn create_snapshot_amid_crashes(&mut self) -> (String, Failed) {
+        let mut count = Failed::default();
         let token = eventually("a snapshot is made", || match self.client.call(&["SNAPSHOT", "CREATE"]) {
             Ok(Reply::Bulk(token)) => Ok(String::from_utf8(token).unwrap()),
             Ok(other) if !other.is_unavailable() => panic!("SNAPSHOT CREATE got {other:?}"),
             failed => {
-                broken += usize::from(failed.is_err());
+                count.all += 1;
+                count.unanswered += usize::from(!failed.as_ref().is_ok_and(Reply::asks_to_try_again));
                 self.next_router();
                 Err(format!("SNAPSHOT CREATE got {failed:?}"))
             }
         });
-        (token, broken)
+        (token, count)
     }
 
     /// Each open snapshot's token, and whether it is whole.
@@ -149,6 +150,13 @@ impl Teller {
             other => panic!("SNAPSHOT CREATE got {other:?}"),
         }
     }
+}
+
+/// How often `SNAPSHOT CREATE` gave no token, and how often it was not refused either.
+#[derive(Default)]
+pub struct Failed {
+    pub all: usize,
+    pub unanswered: usize,
 }
 
 /// The balances, and the money that has left one account and not reached the other.

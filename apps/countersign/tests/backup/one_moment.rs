@@ -9,7 +9,7 @@ use std::thread;
 use countersign_testkit::{Cluster, Reply, Spec, eventually};
 use serde_json::Value;
 
-use crate::ledger::{self, ALL_CENTS, Teller, Transfers, trial_balance};
+use crate::ledger::{self, ALL_CENTS, Failed, Teller, Transfers, trial_balance};
 use crate::{assert_refused, cluster, text};
 
 const TELLERS: usize = 6;
@@ -73,12 +73,16 @@ fn a_hundred_trial_balances_in_a_row_are_exact_while_nodes_and_routers_are_kille
     take_trial_balances_amid_crashes(Teller::transfer_until);
 }
 
-/// A router that dies before it answers may leave its snapshot open, and the client must drop that.
-fn drop_unanswered(auditor: &mut Teller, broken: usize, dropped: &BTreeSet<String>) {
-    let left = auditor.list_snapshots();
-    assert!(left.iter().filter(|(_, is_whole)| *is_whole).count() <= broken, "{left:?}");
+/// A router that dies before it answers may leave its snapshot open, and the client must drop that. One that dies after a
+/// refusal may leave a part. Anything beyond those must end by itself.
+fn drop_unanswered(auditor: &mut Teller, failed: &Failed, dropped: &BTreeSet<String>) {
+    let left = eventually("each failure has left one snapshot at most", || {
+        let left = auditor.list_snapshots();
+        assert!(left.iter().filter(|(_, is_whole)| *is_whole).count() <= failed.unanswered, "{left:?}");
+        assert!(left.iter().all(|(token, _)| !dropped.contains(token)), "one was dropped: {left:?}");
+        if left.len() <= failed.all { Ok(left) } else { Err(format!("{left:?}")) }
+    });
     for (token, _) in left {
-        assert!(!dropped.contains(&token), "{token} was dropped, and is open");
         auditor.call(&format!("SNAPSHOT DROP {token}"));
     }
 }
@@ -92,7 +96,7 @@ pub fn take_trial_balances_amid_crashes(kind: Transfers) {
             let audits = scope.spawn(move || {
                 let (mut balances, mut dropped) = (0, BTreeSet::new());
                 while balances < 100 || crashes.load(Ordering::SeqCst) < 4 {
-                    let (token, broken) = auditor.create_snapshot_amid_crashes();
+                    let (token, failed) = auditor.create_snapshot_amid_crashes();
                     auditor.next_router();
                     assert_eq!(
                         trial_balance(&auditor.list(&format!("AT {token} "))),
@@ -101,11 +105,12 @@ pub fn take_trial_balances_amid_crashes(kind: Transfers) {
                     );
                     auditor.call(&format!("SNAPSHOT DROP {token}"));
                     dropped.insert(token);
-                    if broken > 0 {
-                        drop_unanswered(&mut auditor, broken, &dropped);
+                    if failed.all > 0 {
+                        drop_unanswered(&mut auditor, &failed, &dropped);
                     }
                     balances += 1;
                 }
+                drop_unanswered(&mut auditor, &Failed::default(), &dropped);
             });
             while !audits.is_finished() {
                 let round = crashes.fetch_add(1, Ordering::SeqCst);
