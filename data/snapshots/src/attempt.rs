@@ -20,6 +20,7 @@ use countersign_types::wire::attempts::{
 };
 use countersign_types::{Bytes, Hash, Height, Millis, Now, ProcessId, RangeId, Role};
 
+use crate::check::Check;
 use crate::cut::{is_large, live_nodes};
 use crate::limits::*;
 use crate::listed::{Listed, Unproved};
@@ -44,16 +45,6 @@ pub enum Lost {
 }
 
 type Counts = fn(&Attempt, &ProcessId) -> bool;
-
-/// How far a round has got in checking the ranges for voters that are not armed. The nodes that count only become more, so a
-/// range that has passed need not be looked at again.
-#[derive(Default)]
-struct Check {
-    reached: Bytes,
-    /// When it last looked, and whether the range that it has reached has stopped it.
-    looked_ms: Option<Millis>,
-    is_stopped: bool,
-}
 
 pub struct Attempt {
     moment: Moment,
@@ -81,6 +72,8 @@ pub struct Attempt {
     /// The map's, at first.
     height: Height,
     check: Check,
+    /// When that last went on.
+    checked_ms: Option<Millis>,
 }
 
 impl Attempt {
@@ -113,6 +106,7 @@ impl Attempt {
             behind: None,
             height: map.height(),
             check: Check::default(),
+            checked_ms: None,
         }
     }
 
@@ -168,7 +162,8 @@ impl Attempt {
 
     fn begin(&mut self, round: Round, router: &Router, now_ms: Millis) {
         (self.round, self.heard_ms, self.resend) = (round, now_ms, (now_ms, RESEND_MS / 2));
-        (self.began_ms[round as usize], self.check) = (Some(now_ms), Check::default());
+        (self.began_ms[round as usize], self.checked_ms) = (Some(now_ms), None);
+        self.check = Check::default();
         self.awaited = live_nodes(router).into_iter().collect();
     }
 
@@ -276,22 +271,18 @@ impl Attempt {
         if others.len() <= 1 && !counted.is_empty() {
             return Some(true);
         }
-        let Check { looked_ms, is_stopped, .. } = self.check;
-        let rest_ms = match (is_stopped, self.awaited.is_empty()) {
+        // The router's clients wait while it goes through the ranges.
+        let rest_ms = match (self.check.is_stopped, self.awaited.is_empty()) {
             (true, true) => 0,
             (true, false) => CHECK_EVERY_MS * pause_factor(map.serving_members()),
             (false, _) => 1,
         };
-        if looked_ms.is_none_or(|it| now_ms >= it + rest_ms) {
-            let is_unguarded = unguarded(&others, map, self.height);
-            let mut ranges = map.onward_from(&self.check.reached).enumerate();
-            let Some((_, (range, start))) =
-                ranges.find(|&(at, it)| at == CHECKED_AT_ONCE || is_unguarded(it.0))
-            else {
+        if self.checked_ms.is_none_or(|it| now_ms >= it + rest_ms) {
+            self.checked_ms = Some(now_ms);
+            let piece = (map.onward_from(&self.check.reached), CHECKED_AT_ONCE);
+            if self.check.advance(piece, unguarded(&others, map, self.height)) {
                 return Some(true);
-            };
-            let (reached, is_stopped) = (Bytes::copy_from_slice(start), is_unguarded(range));
-            self.check = Check { reached, looked_ms: Some(now_ms), is_stopped };
+            }
         }
         self.check.is_stopped.then_some(false)
     }

@@ -7,6 +7,7 @@
 //! that dies leaves nothing that lasts: a pause ends by itself, and so does a snapshot that was opened but not proved.
 
 mod attempt;
+mod check;
 mod cut;
 mod limits;
 mod listed;
@@ -75,7 +76,7 @@ impl Driver {
         }
     }
 
-    /// As [`Router::submit`]. The top 47 bits of `tag` must not all be set.
+    /// As [`Router::submit`]. The top 48 bits of `tag` must not all be set.
     pub fn submit(&mut self, router: &mut Router, now: Now, tag: u64, command: Command) {
         assert!(tag < FIRST_OWN_TAG, "the tag is one of the driver's own");
         match command {

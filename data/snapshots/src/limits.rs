@@ -10,8 +10,8 @@ pub const MAX_COMMANDS: usize = 8;
 pub const BATCH_REQUESTS: usize = 512;
 /// Clients' requests queue behind the driver's, so it sends the next batch only when few are unanswered. How few
 /// begins at the first of these for each member, and grows towards the second while replies are prompt.
-pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 16..=64;
-pub const REQUESTS: RangeInclusive<usize> = 128..=49_152;
+pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 16..=32;
+pub const REQUESTS: RangeInclusive<usize> = 128..=32_768;
 /// A turn of the router sends about so many at most. Its clients wait for those, and later for as many replies.
 pub const REQUESTS_AT_ONCE: usize = 2_048;
 /// A reply is prompt if it takes at most this many times as long as those in the smallest window did.

@@ -1,5 +1,6 @@
 //! Attempts at snapshots, beside routers and nodes that miss their parts. The first router has the clients.
 
+use countersign_testbed as testbed;
 use countersign_types::attempt::Attempt;
 use countersign_types::command::{Command, Op, Reply, Value};
 use countersign_types::machine::TICK_MS;
@@ -366,4 +367,37 @@ fn a_driver_that_never_lets_routers_resume_gets_a_fifth_of_their_time() {
         cluster.restart(driver);
     }
     assert!((2_000..=5_200).contains(&waited_ms), "{waited_ms} ms");
+}
+
+fn with_many_members(ranges: usize) -> Cluster {
+    let mut genesis = testbed::genesis(3, 3, ranges);
+    let routers = (2..230).map(|number| testbed::member(format!("r{number}"), Role::Router, String::new()));
+    genesis.charter.members.extend(routers);
+    Cluster::found(genesis, 0)
+}
+
+#[test]
+fn a_large_clusters_driver_asks_for_a_list_again_only_once_no_others_come() {
+    let mut cluster = with_many_members(3);
+    let [.., late] = cluster.voters();
+    cluster.lose(move |sent| is_list(sent) && sent.from.id == late);
+    begin(&mut cluster);
+    drive_until(&mut cluster, is_list);
+    let lists = [360, 200].map(|duration_ms| {
+        drive(&mut cluster, duration_ms);
+        cluster.lost.len()
+    });
+    assert_eq!(lists, [1, 2]);
+}
+
+#[test]
+fn it_fills_its_window_over_several_turns() {
+    let mut cluster = with_many_members(3_600);
+    let before = cluster.router(DRIVER).counters().submitted;
+    cluster.submit_command(DRIVER, Command::Snapshots(Manage::List.into()));
+    assert_eq!(cluster.poll_result(DRIVER), None);
+    let first = cluster.router(DRIVER).counters().submitted - before;
+    assert!((2_000..2_600).contains(&first), "{first}");
+    assert_eq!(cluster.await_result(DRIVER), Ok(Reply::Snapshots(Managed::Listed(Vec::new()).into())));
+    assert_eq!(cluster.router(DRIVER).counters().submitted - before, 3_600);
 }
