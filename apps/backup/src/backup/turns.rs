@@ -19,6 +19,7 @@ pub struct Turns {
     turn: Mutex<()>,
     /// Batches go one at a time until this many more have been prompt.
     prompt_needed: AtomicU32,
+    answered: AtomicU32,
 }
 
 impl Turns {
@@ -35,11 +36,13 @@ impl Turns {
             return send(command).await;
         }
         let _turn = if self.prompt_needed.load(Relaxed) > 0 { Some(self.turn.lock().await) } else { None };
-        let sent = Instant::now();
+        let (sent, before) = (Instant::now(), self.answered.load(Relaxed));
         let result = send(command).await;
-        if result.is_err() {
+        let meanwhile = self.answered.fetch_add(result.is_ok().into(), Relaxed).wrapping_sub(before);
+        // A link that has carried so many others is not the cause. A range that is down must not keep the turn from the rest.
+        if result.is_err() && meanwhile < PROMPT_BATCHES_NEEDED {
             self.prompt_needed.store(PROMPT_BATCHES_NEEDED, Relaxed);
-        } else if sent.elapsed() < PROMPT_BATCH {
+        } else if result.is_ok() && sent.elapsed() < PROMPT_BATCH {
             _ = self.prompt_needed.fetch_update(Relaxed, Relaxed, |needed| needed.checked_sub(1));
         }
         result
@@ -68,6 +71,20 @@ mod tests {
         };
         join_all((0..8).map(|_| turns.execute(command.clone(), send))).now_or_never();
         sent.get()
+    }
+
+    #[test]
+    fn a_failure_amid_many_answers_has_none_wait() {
+        let turns = Turns::default();
+        let batch = Command::Export(Export { span: Span::default(), from: Cursor::START }.into());
+        let fail_after_others = |_| {
+            for _ in 0..PROMPT_BATCHES_NEEDED {
+                turns.execute(batch.clone(), |_| ready(Ok(Reply::Cancelled))).now_or_never();
+            }
+            ready(Err(Error::Failed(Failure::Unavailable)))
+        };
+        turns.execute(batch.clone(), fail_after_others).now_or_never();
+        assert_eq!(sent_at_once(&turns, &batch), 8);
     }
 
     #[test]
