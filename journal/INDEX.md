@@ -144,6 +144,7 @@
 - [A router's threads share their links](decisions/shared-links.md). Any number of threads has one link to each node, and no thread for it. In a cell that saves a seventh of all packets, and no time. **Not met:** the aims were 210,000 and 240,000 a second within 10 ms, and a peak of 300,000. Clients' sockets stand in the way.
 - [Snapshots and slow leaders](decisions/snapshots-and-slow-leaders.md). In a large cluster, slow nodes hold first and may pause for longer. That cures staged failures on 12 nodes, and has not run at full size.
 - [Snapshots of very many ranges](decisions/snapshots-of-many-ranges.md). Nodes wait for the driver as long as the cluster's size needs, and the driver's window goes by the cluster's usual delay. No gain in time has been shown.
+- [Snapshots that spare their router](decisions/snapshots-that-spare-their-router.md). The driver sorted the whole map in every attempt, and starved its own router. It now takes ranges as it asks them. With made-up nodes a million ranges take 9 to 12 s, where they took 21 to 71, and no turn is over 40 ms. Real machines have not run it.
 - [A router's spare threads](decisions/spare-threads.md). A router has as many threads again, which take clients only once each of the others has 512. The peak of 2,048 pooled connections doubles. Payments from as many cost a fifth more CPU. **Later reversed.** Threads by load.
 - [Where the time went, and the designs that lost](decisions/speed.md). Where the time went, and the designs that lost. **Later reversed in part.** The router now asks a follower about each read, where the leader used to.
 - [Stream, stage, and then verify](decisions/staged-and-streamed.md). A ledger is copied three times as fast, for under two fifths of the CPU. Clients' p99 stays within twice the usual only while cores are to spare.

@@ -123,10 +123,10 @@ Calculated for 1,000 nodes, a million ranges and 200 sessions. The driver's rout
 
 | Round | Messages | Work |
 |---|---|---|
-| Invite | 4 to each node, 1 from each node to each busy session, and 24 for each session | 320 ms, in which the driver begins to sort the ranges by leader |
-| Arm | 1 list from each node | 39 MB to the driver, and a million entries in a set. It waits for the slowest node, or for 1.6 s of silence |
+| Invite | 4 to each node, 1 from each node to each busy session, and 24 for each session | 320 ms |
+| Arm | 1 list from each node | 39 MB to the driver. It waits for the slowest node, or for 1.6 s of silence |
 | Pause | 6 from the driver, and about 20 for each session | Two round trips through the quickest relay |
 | Prove | 1 request for each range, and 4 a second to each node | Two entries in each range. At the measured 5.5 µs a request, 5.5 s of one router's thread |
 | End | 1 to each node | It waits only until no range depends on the silent ones |
 
-So Prove sets the time, as Keep did. Sharing it among the enrolled sessions is the next step. Every `Decide` and `Finish` now also looks up its range's list.
+[The first run of that size](snapshots-that-spare-their-router.md) went far worse. Prove sets the time, as Keep did. Sharing it among the enrolled sessions is the next step. Every `Decide` and `Finish` now also looks up its range's list.
