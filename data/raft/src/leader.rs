@@ -82,8 +82,8 @@ impl Progress {
         env.hears(self.seat.node) || (env.expects(self.seat.node) && !state.hears_majority(env))
     }
 
-    fn is_behind(&self, shown: Index) -> bool {
-        self.matched < shown || !self.ready
+    fn is_behind(&self, shown: Index, changed: Index) -> bool {
+        self.matched < shown || !self.ready || self.commit < changed
     }
 }
 
@@ -103,13 +103,17 @@ pub(crate) struct Leader {
     /// Followers are sent entries only through this one. Of its own term, those are the ones on its disk: a follower must
     /// not promise an entry that a crash could take from its leader, or no later leader might have it.
     shown: Index,
+    /// The commit index when that last passed a change of members. A follower is not fit to stand in for another until it
+    /// knows of that, so it must not be left to the next notice, which a large cluster sends only after a minute.
+    pub changed: Index,
     transfer: Option<Transfer>,
 }
 
 impl Leader {
     pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
         let flushed = state.log.last().index;
-        let mut leader = Self { followers: SmallVec::new(), flushed, shown: flushed, transfer: None };
+        let mut leader =
+            Self { followers: SmallVec::new(), flushed, shown: flushed, changed: 0, transfer: None };
         leader.track_members(state, now);
         leader
     }
@@ -363,7 +367,7 @@ impl Leader {
         };
         if self.is_transferring() {
             NextTick::Soon
-        } else if any(&|progress| progress.is_behind(self.shown)) {
+        } else if any(&|progress| progress.is_behind(self.shown, self.changed)) {
             NextTick::Later
         } else if any(&|progress| progress.commit < commit) {
             NextTick::ForNotice
@@ -380,7 +384,7 @@ impl Leader {
         for progress in
             self.followers.iter_mut().filter(|it| env.hears(it.seat.node) && Some(it.seat) != spared)
         {
-            let is_behind = progress.is_behind(self.shown);
+            let is_behind = progress.is_behind(self.shown, self.changed);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
             let period = |at: Millis| at / env.timeout(Timer::Notice);
             let is_notice_due = period(now) > period(progress.active_at) + 1;

@@ -1,16 +1,18 @@
 //! How soon a cell of a large cluster repairs the node that it has lost with a rack.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HEARTBEAT_MS;
+use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, Millis, ProcessId, Role};
 
 use crate::altered::bodies;
-use crate::cluster::{Cluster, DEAD_AFTER_MS};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST};
 use crate::congestion::Queues;
 use crate::streams::piece;
 
@@ -147,6 +149,38 @@ fn a_starved_voter_takes_a_few_steps_of_repairs_in_each_turn_and_is_seldom_asked
     let took_ms = cluster.now_ms() - lost_ms - DEAD_AFTER_MS;
     println!("{} consents in {took_ms} ms, {most} at once, for {requests} requests", consents.len());
     assert!(consents.len() > 200 && most <= 8 && requests < 8 * consents.len());
+}
+
+/// An idle range of so large a cluster tells of a commit only after a minute or two.
+#[test]
+fn a_voter_that_misses_the_news_of_a_moves_end_is_soon_told_again() {
+    // With few ranges, the next comparison of copies would bring the news.
+    let mut cluster = Cluster::new(4, 120);
+    cluster.least_nodes = 1_000;
+    cluster.with_role(Role::Node).into_iter().for_each(|node| cluster.restart(node));
+    cluster.run(8_000);
+    let [_, voter, source] = cluster.voters();
+    let has_consented = Cell::new(false);
+    cluster.lose(move |sent| {
+        let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+        notes.iter().filter(|note| note.range == FIRST).any(|note| match note.body {
+            Body::Consent { step: Step::Remove { .. }, .. } if sent.from.id == voter => {
+                has_consented.set(true);
+                false
+            }
+            Body::Raft(RaftMessage::Append(it)) if has_consented.get() && sent.to == voter => {
+                it.entries.is_empty() && it.commit == it.after.index
+            }
+            _ => false,
+        })
+    });
+    cluster.drain(source);
+    cluster.run_until("it had moved", |it| it.map().version(FIRST) > Some(0));
+    let knows = |it: &Cluster| Some(it.copy(voter, FIRST).unwrap().shape.version) == it.map().version(FIRST);
+    assert!(!knows(&cluster));
+    cluster.heal();
+    cluster.run(1_000);
+    assert!(knows(&cluster));
 }
 
 /// Nodes of a large cluster gather their receipts for seconds while any of their moves is under way.

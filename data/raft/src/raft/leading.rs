@@ -99,6 +99,9 @@ impl<C: Change> Raft<C> {
         let Role::Leader(leader) = &mut self.role else { return };
         self.state.held.raise(leader.held_by_all(&self.state));
         leader.continue_transfer(&self.state, env, out);
+        if has_changed {
+            leader.changed = self.state.commit.index;
+        }
         if is_news {
             leader.announce_commit(&self.state, env, out);
             out.push(Output::Progress);
