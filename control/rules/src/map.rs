@@ -264,11 +264,12 @@ impl Map {
 
     /// Every open order, by range.
     pub fn orders(&self) -> impl ExactSizeIterator<Item = &Order> {
-        self.ranges
-            .index()
-            .ordered
-            .iter()
-            .map(|&id| self.order(id).expect("the index lists ranges with an order"))
+        self.ordered().map(|id| self.order(id).expect("the index lists ranges with an order"))
+    }
+
+    /// Their ranges. This reads no range, so it is far quicker for whoever wants only a few of a rack's repairs.
+    pub fn ordered(&self) -> impl ExactSizeIterator<Item = RangeId> {
+        self.ranges.index().ordered.iter().copied()
     }
 
     /// The voters, without a pair that is leaving. Those may have lost their votes, or have gone, before the map says so.

@@ -44,6 +44,9 @@ use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
 use crate::{inbox, inquiries, placement, restart, upkeep};
 
+/// While a node has rivals: whether it can serve, and whom it does not hear.
+type Rivalry = Option<(bool, Vec<ProcessId>)>;
+
 pub struct Node {
     pub(crate) executor: Executor,
     pub(crate) age: DiskAge,
@@ -54,6 +57,7 @@ pub struct Node {
     heartbeats: Heartbeats,
     survey: Survey,
     lags: Lags,
+    rivalry: Rivalry,
     strays: Strays,
     pardons: Pardons,
     owing: Owing,
@@ -295,6 +299,7 @@ impl Node {
             heartbeats,
             survey: Survey::default(),
             lags: Lags::default(),
+            rivalry: None,
             strays: Strays::default(),
             pardons,
             owing: Owing::default(),

@@ -159,7 +159,7 @@ fn witnesses<'a>(replicas: &'a Replicas, env: &'a Env) -> impl Iterator<Item = &
 
 /// A voter that answers pings may still never give the consent that the removal of a healthy one needs.
 fn attest_unable(replicas: &Replicas, env: &Env, statements: &mut Vec<Statement>) {
-    for copy in env.chain.map().orders().filter_map(|order| replicas.state(order.range)) {
+    for copy in env.chain.map().ordered().filter_map(|range| replicas.state(range)) {
         let Some((Order { task, .. }, stage)) = copy.open_order(env) else { continue };
         let (add, remove) = (task.arriving(), task.leaving());
         let is_removal_due = !remove.is_empty() && (add.is_empty() || stage >= Stage::Joint);

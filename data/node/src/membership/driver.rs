@@ -292,12 +292,8 @@ impl Work {
         }
         if elapsed_ms >= patience_ms + self.credit_ms && !std::mem::replace(&mut self.has_queue_credit, true)
         {
-            let (map, limits) = (env.chain.map(), env.limits());
-            let is_arriving = |range| {
-                map.order(range).is_some() && map.voters(range).iter().all(|s| s.node != learner.node)
-            };
-            let queued =
-                map.ranges_on(learner.node).into_iter().filter(|&range| is_arriving(range)).count() as u64;
+            let (load, limits) = (env.chain.map().load(learner.node), env.limits());
+            let queued = u64::from(load.held - load.voting);
             let each_ms = limits.range_bytes.saturating_mul(1000) / limits.repair_bytes_per_s.max(1);
             self.credit_ms += 2 * queued.saturating_sub(1) * each_ms.min(3_600_000);
         }

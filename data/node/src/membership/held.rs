@@ -37,9 +37,9 @@ impl HeldRepairs {
     pub fn review(&mut self, replicas: &Replicas, env: &Env) -> Vec<Report> {
         let (map, now) = (env.chain.map(), env.clock.steady_ms);
         let (earlier, mut reports) = (std::mem::take(&mut self.0), Vec::new());
-        let is_ordered = |range: &RangeId| map.order(*range).is_some() && env.chain.is_fresh(env.clock);
+        let is_ordered = |copy: &&State| map.order(copy.range()).is_some() && env.chain.is_fresh(env.clock);
         let open = LazyCell::new(|| open_orders(map));
-        for copy in map.degraded().filter(is_ordered).filter_map(|range| replicas.state(range)) {
+        for copy in map.degraded().filter_map(|range| replicas.state(range)).filter(is_ordered) {
             let Some(holder) = holder(copy, env) else { continue };
             // Voters that wait for a slow one lead in turn.
             let is_same = |it: &Wait| it.holder == holder || (it.holder.1 == holder.1 && it.slow.is_some());
@@ -51,7 +51,7 @@ impl HeldRepairs {
                 .or(slow.filter(|(_, at)| now - at < REPAIR_HELD_MS));
             // The leader may lead every range that it votes in, and start this one's move last.
             let leader = copy.leader(env).filter(|_| holder.1 == Stage::Waiting);
-            let ahead = leader.and_then(|seat| open.get(&seat.node).copied()).unwrap_or(0);
+            let ahead = leader.and_then(|seat| open.get(usize::from(seat.node.0)).copied()).unwrap_or(0);
             let paced_ms = paced_ms.max(env.peers.scale().time_to_start_ms(ahead));
             if now - since >= REPAIR_HELD_MS + paced_ms {
                 let detail =
@@ -65,11 +65,11 @@ impl HeldRepairs {
     }
 }
 
-/// How many open orders each node votes on.
-fn open_orders(map: &Map) -> BTreeMap<ProcessId, u64> {
-    let mut counts = BTreeMap::new();
-    for seat in map.orders().flat_map(|order| map.voters(order.range)) {
-        *counts.entry(seat.node).or_default() += 1;
+/// How many open orders each node votes on, by its id.
+fn open_orders(map: &Map) -> Vec<u64> {
+    let mut counts = vec![0; map.charter().members.len()];
+    for seat in map.ordered().flat_map(|range| map.voters(range)) {
+        counts[usize::from(seat.node.0)] += 1;
     }
     counts
 }

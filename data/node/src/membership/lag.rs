@@ -18,13 +18,14 @@ pub struct Lags(BTreeMap<RangeId, (Index, Millis)>);
 impl Lags {
     /// To be called regularly. Returns those that are `dead_after` behind.
     pub fn review<'a>(&mut self, copy_of: impl Fn(RangeId) -> Option<&'a State>, env: &Env) -> Vec<RangeId> {
-        let moves = env.chain.map().orders().filter(|order| order.task.cause().is_some());
+        let map = env.chain.map();
+        let is_moving = |copy: &&State| map.order(copy.range()).is_some_and(|it| it.task.cause().is_some());
         let lag = |copy: &State| {
             let earlier = self.0.get(&copy.range()).copied().filter(|&(index, _)| copy.applied() < index);
             let lag = earlier.unwrap_or((copy.raft.commit().index, env.now()));
             (copy.is_whole() && copy.applied() < lag.0).then_some((copy.range(), lag))
         };
-        self.0 = moves.filter_map(|order| copy_of(order.range)).filter_map(lag).collect();
+        self.0 = map.ordered().filter_map(copy_of).filter(is_moving).filter_map(lag).collect();
         let is_long = |since: Millis| env.now() - since >= env.limits().dead_after_ms;
         let long = self.0.iter().filter(|&(_, &(_, since))| is_long(since));
         long.map(|(&range, _)| range).take(MAX_CUT_OFF).collect()

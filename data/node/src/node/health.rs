@@ -6,7 +6,7 @@ use countersign_raft::Environment;
 use countersign_types::wire::health::{HealthMessage, Need};
 use countersign_types::{Peer, Role};
 
-use super::Node;
+use super::{Node, Rivalry};
 use crate::env::Env;
 use crate::executor::Executor;
 use crate::liveness::heartbeats::Heard;
@@ -61,7 +61,7 @@ impl Node {
             env.local.isolation.lagging = self.lags.review(|range| replicas.state(range), env);
         }
         self.age.tick(&mut services.wal, env);
-        review_rivals(replicas, stats.is_some(), env);
+        review_rivals(replicas, stats.is_some(), &mut self.rivalry, env);
         self.heartbeats.tick(env, &mut services.outgoing.out);
         env.peers.alone.follow(env.local.untold.nodes(), now);
         if let Some(stats) = stats {
@@ -78,15 +78,21 @@ impl Node {
 }
 
 /// Asks after the peers that claim this node, and finds what it would gain by leaving each out.
-fn review_rivals(replicas: &Replicas, is_due: bool, env: &mut Env) {
+///
+/// That takes a pass over all copies, and a node that is claimed is often one with no time to spare. So between two
+/// heartbeats it looks again only if its rivals or the `last` rivalry have changed.
+fn review_rivals(replicas: &Replicas, is_due: bool, last: &mut Rivalry, env: &mut Env) {
     let mut rivals = env.peers.alone.claims.rivals();
     rivals.iter().for_each(|&rival| env.peers.probe(rival));
-    let is_due = is_due || !rivals.is_empty();
+    let is_able = env.hears(env.me) && !env.local.disk_full;
+    let before =
+        std::mem::replace(last, (!rivals.is_empty()).then(|| (is_able, env.peers.silent().collect())));
+    let is_due = is_due || (last.is_some() && *last != before);
     rivals.extend(env.peers.alone.leaving());
     if !is_due && env.peers.alone.claims.needs.keys().eq(&rivals) {
         return;
     }
-    let (mut needs, is_able) = (BTreeMap::new(), env.hears(env.me) && !env.local.disk_full);
+    let mut needs = BTreeMap::new();
     for shape in replicas.all().map(|it| it.state.latest()).take_while(|_| !rivals.is_empty()) {
         for peer in shape.voters.iter().map(|seat| seat.node).filter(|peer| rivals.contains(peer)) {
             let has_quorum = is_able && shape.is_quorum(|node| !rivals.contains(&node) && env.hears(node));
