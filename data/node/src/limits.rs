@@ -446,8 +446,8 @@ pub const PROMPT_MS: f64 = 2.0;
 /// A step costs each of its copies about half a millisecond. The most are for a prompt loop, and fall with the square of its
 /// lateness. A loop that is 10 ms late has nothing to spare, and has yet to replay the receipts.
 pub const STEPS_PER_TICK: std::ops::RangeInclusive<usize> = 1..=32;
-/// A node of the design has some 700 steps to take when its cell loses another.
-pub const LEAST_STEPS_PER_S: u64 = 25;
+/// A node of the design has some 700 steps to take when its cell loses another. Moves that wait cost it time as well.
+pub const LEAST_STEPS_PER_S: u64 = 50;
 pub const TICKS_PER_FIRST_START: u8 = 4;
 pub const LEAST_POLLS_PER_TICK: usize = 12;
 pub const CHECKPOINT_MS_PER_LATE_MS: f64 = 50.0;

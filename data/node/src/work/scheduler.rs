@@ -186,7 +186,7 @@ impl Scheduler {
     /// what moves add to any turn, whoever leads them. A late loop also has fewer ticks, down to a floor in time.
     pub fn steps_per_tick(&self) -> usize {
         let steps = *STEPS_PER_TICK.end() as f64 * (PROMPT_MS / self.late_ms.max(PROMPT_MS)).powi(2);
-        let floor = ((TICK_MS + self.late_ms as Millis) * LEAST_STEPS_PER_S + 500) / 1000;
+        let floor = (TICK_MS + self.late_ms as Millis) * LEAST_STEPS_PER_S / 1000;
         (steps as usize).max(*STEPS_PER_TICK.start()).max(floor as usize)
     }
 
@@ -322,7 +322,7 @@ mod tests {
             let scheduler = Scheduler { late_ms: late_ms as f64, ..Scheduler::default() };
             scheduler.steps_per_tick() as u64 * 1000 / (TICK_MS + late_ms)
         };
-        assert_eq!([0, 5, 10, 20, 60, 380].map(per_s), [1600, 200, 33, 25, 25, 25]);
+        assert_eq!([0, 5, 10, 20, 60, 380].map(per_s), [1600, 200, 33, 50, 50, 50]);
     }
 
     #[test]
