@@ -135,6 +135,7 @@
 - [One scale, and partners that lapse](decisions/one-scale.md). A node reads two sizes, its partners and its cluster, in one place. Partners lapse, so that cells do not decay into all-to-all.
 - [Stalls under ordinary traffic](decisions/pauses.md). Huge pages, elections after splits, and the row cache.
 - [Pieces on links of their own](decisions/pieces-on-their-own-links.md). A second thread sends, receives and hashes the large pieces of images, on connections of its own. **Its gain in speed was not measured on a quiet machine.**
+- [What held a repair up on 1,000 nodes](decisions/repair-at-1000-nodes.md). The four ranges that seemed to lack a copy had three, of which one had missed a commit. Three passes over the map or over all copies are gone from a repair's turns, and a very late node takes twice the steps. **No run shows fewer failed requests.**
 - [A flood of repairs](decisions/repair-flood.md). Spreading the starts of moves. **Later reversed in part.** Nodes that share a machine no longer take turns.
 - [Repair on a loop that is nearly full](decisions/repair-on-a-full-loop.md). A node that had a little time to spare fell seconds behind while its cell was repaired. On 450 nodes 146 requests now fail in the repair, where 5,990 and 13,829 did. **Not met:** none, and 21 s.
 - [Letting streaming clients' sockets rest](decisions/resting-sockets.md). A router served a quarter of its streaming sockets in each turn. That cost the nodes' loops a tenth more CPU, and did not raise the rate within 10 ms. So it was taken out.

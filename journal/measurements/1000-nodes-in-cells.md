@@ -14,7 +14,7 @@ No smaller cluster has 60 routers that forward for each other, or a million rang
 ## Method
 
 It is that of [the runs of 450](where-requests-wait.md#method), with 67 racks, 67 cells, 60 routers and 40 million keys, on 401 machines, for 319 core-hours. The build was `12165b75` with the fix for affidavits and the switches of that page's patch, so it began convoys without [waiting 50 ms](../decisions/convoys.md). Each row is one trial of 5 or 6 s, in the order given. Times are p50/p99 in ms.
-No answer was wrong, and all 389,117 recorded writes read back right. **The skeleton crashed,** so these machines' limit is not known. It assumed a router for each cell, and its fix has not run at this size. The nodes' logs are missing from the records, and we do not know why.
+No answer was wrong, and all 389,117 recorded writes read back right. **The skeleton crashed,** so these machines' limit is not known. It assumed a router for each cell, and its fix has not run at this size.
 
 ## Steady load
 
@@ -65,7 +65,7 @@ One thread in each router and wide gaps, at four fifths of the peak. The snapsho
 | On disk; taken by the host; idle | 1%; 6%; 19% | |
 
 **Why the last were last.** 230 repairs stalled and were ordered again. One machine, of which the host took 46%, was in 15 of the last 30 moves.
-**Four ranges still lacked a copy at 80 s, with no move open,** and 27 orders had been refused. The run ended there, and we have not traced it.
+**Four ranges still lacked a copy at 80 s, with no move open,** and 27 orders had been refused. The run ended there. [They had three copies](../decisions/repair-at-1000-nodes.md), of which one had missed a commit.
 
 ## What stands in the way
 

@@ -42,3 +42,6 @@ Each cell replaces 267 GB, which is 19 GB for each of its 14 nodes. The cells wo
 | 10 Gbit/s | 15 |
 
 **What stands in the way.** A third of the machines' time was idle, and the network carried a quarter of what it can. Nodes' loops ran for 0.5 to 0.6 of the time, and waited for a core for 0.2. Repair gives up its rate as a loop's ticks come late, and has given up all that it will at 6 ms. We infer that it ran near that floor, and did not measure it. Write p99 already doubles there, so a quicker pace needs either more cores or more of clients' time.
+
+**That inference was wrong.** At the floor a node would take 16 MB/s for the first 5 s. In the first run's records the median machine sent 106 to 121 MB/s in each of seconds 2 to 9 after the death, and the means above include a long decline. In those seconds its idle time fell from 1.45 cores to 0.7 to 0.9, and writes went from 22/59 to about 60/135.
+The pace may still have been halved. But p99 is already past twice, so we left it as it is. One machine has no such network, so we ran nothing there.
