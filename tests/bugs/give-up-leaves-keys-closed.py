@@ -15,7 +15,7 @@ import signal
 import subprocess
 import time
 
-from kit import BIN, Cluster, isolate, verdict
+from kit import BIN, Cluster, Conn, isolate, now, verdict
 from kit_log import CONTROL, log, must
 
 isolate()
@@ -30,14 +30,28 @@ with Cluster(nodes=3, racks=3, ranges=1500, memory="256MiB") as c:
         stderr=subprocess.PIPE,
         text=True,
     )
-    probe = c.conn(timeout=0.05)
-    try:
-        while probe("GET", "key:01") is None and restore.poll() is None:  # Until the first ranges are closed.
+
+    def is_served(probe: Conn) -> bool:
+        try:
+            return probe("GET", "key:01") is None
+        except TimeoutError:
+            return False
+
+    # Until the first ranges are closed. A late reply may only be the machine's doing, so the pause tells which it was.
+    while restore.poll() is None:
+        probe, patient = c.conn(), c.conn()
+        probe.socket.settimeout(0.05)
+        patient.socket.settimeout(1)
+        while is_served(probe) and restore.poll() is None:
             pass
-    except TimeoutError:
-        pass
-    restore.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
-    time.sleep(1)
+        restore.send_signal(signal.SIGSTOP)
+        paused = now()
+        if not is_served(patient):
+            time.sleep(max(0, paused + 1 - now()))
+            break
+        restore.send_signal(signal.SIGCONT)
+    if CONTROL:
+        restore.kill()
     given = must(c.cli("restore", "--give-up")).strip()
     restore.send_signal(signal.SIGCONT)
     log("give-up:", given, "| restore:", restore.communicate(timeout=120)[1].strip()[-200:])
