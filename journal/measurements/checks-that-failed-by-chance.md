@@ -4,7 +4,7 @@
 
 **The problem.** One of 235 scripts failed by chance on a slower machine, and that refused a whole run. So we looked for the next.
 
-**Method.** The short scripts ran three times with 12 jobs on 8 cores, where CI has 17 on 32. Other work shared those cores, and the machine's load average was 100 to 210. Three scripts that need the drill program were left out of those rounds.
+**Method.** The short scripts ran three times with 12 jobs on 8 cores and once with 8, where CI has 17 on 32. Other work shared those cores, and the machine's load average was 100 to 290. Three scripts that need the drill program ran only in the last round. About 75 tests of real processes ran once beside them.
 
 ## What failed
 
@@ -15,8 +15,10 @@
 | The same, seeds 173 and 185 | The count. One round was asked for in a storm, which cost it a holder. The other had ended before its first piece came | A stream counts if it was asked for in a calm and had a second piece. It still counts seed 94's, and one in 24 seeds with `stream-to-the-unseated` planted |
 | Two `short-memory` scripts | Their crowd took over 10 s to gather, so the router rightly closed the half-sent request. In a run that passed, the crowd had stopped 2 MiB short of the refusal | The sender keeps moving, and the crowd grows until the router's own count is high enough. 4 of 4 quiet runs then had the refusal. Crowded ones can still miss it, and pass |
 | `full-tag-stops-stream` | Python's `sendall` has one timeout for all its bytes | The timeout is for each piece |
+| `give-up-leaves-keys-closed` | It took any `GET` slower than 50 ms for a closed range, and gave up a restore that had not begun | The pause confirms it, or the restore goes on |
 | `a_hundred_trial_balances`, once | It tried a `RANGE` again that ran out of time with `TRYAGAINLATER`, but not with `PARTIAL` | It tries both again |
 | `lost-range-with-open-repair`, once | No repair was seen within 30 s. **Not traced:** 40 repeats of that step took 3.1 to 4.5 s | Nothing |
+| `no_request_fails_as_a_cells_forwarders_stand_still` and `a_node_can_be_lost_as_soon_as_a_repair_shows_as_done`, once each | **Not traced,** and their messages were lost. A core had up to 20 runnable threads. Each passed one repeat, which does not clear it | Nothing |
 | The rolling restart, once | Two requests were refused while nodes took up to 1.7 s to open their disks. **Not traced** | Nothing |
 
 **A wrong guess.** The floods had been read as a starved thread. But the log's `work_ms` is the thread's own processor time.
