@@ -105,7 +105,7 @@
 - [A node's long turns, and what its usual ones cost](decisions/a-nodes-long-turns.md). A checkpoint's copies are saved over several turns, and the heartbeat prefetches them. **Not met:** an operation costs a node about what it did. Nearly half of its loop goes on packets that carry little more than one note.
 - [Where a payment's time goes](decisions/a-payments-time.md). At 20,000 transfers a second, all six nodes' loops are about 95% busy, and a payment waits for ten of their turns. Neither other gaps nor touching memory sooner helped. The goal of 10 ms is still missed.
 - [A rack's repair waits for round trips](decisions/a-racks-repair.md). Deaths come within half a second of `dead_after`, and a cell's small repairs take 18 round trips where they took 42. A repair that queues at a starved node goes elsewhere.
-- [A slow bank's reminders](decisions/a-slow-banks-reminders.md). With long round trips a leader named every lock and outcome ten times a second, and a bank that fell behind was sent entries for each of them. It now names only unusual ones, and recoveries follow the bank's window. **Not run at full size.**
+- [A slow bank's reminders](decisions/a-slow-banks-reminders.md). With long round trips a leader named every lock and outcome ten times a second, and a bank that fell behind was sent entries for each of them. It now names only unusual ones, which halves the sweep's cost, and recoveries follow the bank's window. **Not run at full size.**
 - [A slow voter beside a lost one](decisions/a-slow-voter-beside-a-lost-one.md). With one voter lost, a round trip of 600 ms to another stopped the range until its repair. The slow node now misses the lost one sooner, and the sound one waits for the slow one.
 - [Toward a thousand nodes](decisions/a-thousand-nodes.md). What reading found for 1,000 nodes and a million ranges, a rack's loss among 210 nodes, and the questions that only separate machines can answer.
 - [Moves start as fast as earlier ones end](decisions/a-window-of-moves.md). Each leader has a window of starting moves, in place of a share of a fixed rate. In a cell it is now wide enough for all.

@@ -1,6 +1,6 @@
 # A slow bank's reminders
 
-> **Speed and scale.** With long round trips a leader named every lock and outcome ten times a second, and a bank that fell behind was sent entries for each of them. It now names only unusual ones, and recoveries follow the bank's window. **Not run at full size.**
+> **Speed and scale.** With long round trips a leader named every lock and outcome ten times a second, and a bank that fell behind was sent entries for each of them. It now names only unusual ones, which halves the sweep's cost, and recoveries follow the bank's window. **Not run at full size.**
 
 ## The problem
 
@@ -32,7 +32,9 @@ Reading on showed two more loops, which we did not measure:
 - **A home has four recoveries for each step of its window,** and four in all while it seems down or has stalled.
 - A row goes to the store after 32,768 later ones, and not 8,192. A bank's outcomes at 17,000 a second would otherwise mostly be stored, and then deleted.
 
-In a simulated cluster whose writes take 120 ms to arrive, no row is now named to its own router.
+In the model at 10,000 a second, the sweep took 20; 24; 23; 33% of the busiest loop before, and 11; 15; 11% after. What is left is the scan itself, and a lookup for each row. **The machine was too crowded to show a gain in rate or latency.** Medians were 375 to 1,098 ms before and 397 to 553 after, with 0 to 39,248 failures and 0 to 46. One more run of the new build ended with no report, and we did not keep its output.
+
+In a simulated cluster whose writes take 120 ms to arrive, no row is now named to its own router. The other three changes were not measured.
 
 ## Rejected without building
 
