@@ -45,6 +45,17 @@ Under that load a stopped rack is found in 0.66 s, and a stopped forwarder is le
 **Threads.** Two served 2.9 million there, and four did not. Beyond a third of the cores, a router now takes another only if its turns are half as long as the round trip to its forwarders, or as long on crowded cores. That should leave those machines with two. Without forwarders nothing changes.
 Threads also tell each other where they were redirected. Two cold threads had 5.2 million redirects in a trial, where one had 2.4 to 3.8. **Neither change has been timed.**
 
+## On one machine, it costs nothing
+
+`scripts/cold-links` with 90 nodes and 12 routers of one thread, on 32 cores, with data in memory, thin LTO and trials of 2 s. Three runs of each, alternated. Times are reads' p50/p99 in ms. No request failed, and the ranges overlap, so this shows no gain either.
+
+| | Before | After |
+|---|---|---|
+| 500 a second, p50 | 1.5; 1.8; 1.6 | 1.5; 1.5; 1.6 |
+| 100,000 | 12/60; 15/36; 11/23 | 10/21; 14/30; 11/29 |
+| 400,000 | 68/173; 78/180; 64/157 | 51/136; 72/165; 59/142 |
+| Served of a million, in thousands | 478; 435; 488 | 545; 418; 489 |
+
 ## Not built
 
 | Option | Why not |
