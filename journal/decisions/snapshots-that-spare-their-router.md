@@ -15,7 +15,7 @@ That router's records show more. Its one thread ran for 94 to 100% of the time f
 | An attempt sorted the map by leader while it armed the nodes: 16,384 ranges, with 20 ms between the pieces' *starts* | A piece took longer than that, so every turn had one. A turn reads 2 MB, and the lists are 42. Sessions' letters and clients' answers waited behind them. A lost attempt began again at the first range | Nothing is sorted before the moment. A round takes the next piece once it has sent the last |
 | A range cost that piece five searches of the map, and each of those was two, since a first key ties with its prefix | Searches were 41% of a profile of the benchmark, whose made-up nodes search too | The map is walked in order. A range's candidates need no search, and a tie ends at the first route. Clients' first requests to a range gain too |
 | Nodes whose lists had not been read after 400 ms were asked again | The second copies were in the way of the pause | In a large cluster, only once no list has come for 400 ms |
-| All lists were put in a set and a table | Turns of 23 to 109 ms | They stay as they came. A range's change is looked up in its leader's |
+| All lists were put in a set and a table | Turns of 23 to 109 ms | They stay as they came. A range's change is looked up in the latest of its voters' |
 | With two nodes silent, each check of the ranges began again, and could come at every result | Up to a pass over the map for each | One pass for each round, 32,768 ranges a turn. It stops at a range that depends on those nodes, and goes on from there |
 | The whole window left in one turn, and could take over half of a thread's memory for requests | Clients waited, or would have been refused | 2,048 a turn, and beyond 128 only while two thirds of that memory are free. The window may now be 32,768 |
 | Each step that is given up leaves a fence, and each write went through all fences | A stall could feed itself. On a crowded machine the old driver had a turn of 7 s, with these comparisons in its profile | Fences are disjoint, and in a tree |
@@ -39,6 +39,8 @@ No message changed, and no rule of exactness. A proof is still a listed change. 
 About 2.5 s of each are the invitation, the silent nodes and the end. Most of the rest is the window: a million requests, 32,768 at a time, need 4.6 s of round trips.
 
 The changes were not timed one by one. An earlier version still indexed the lists, and had a window of 64 requests for each member in place of 32. It took 4.2 and 4.6 to 4.8 s for the small cluster, and 7.7 to 8.2 and 12.8 to 15.0 for the large one, with 2.9 to 3.9 s of work and turns of 77 to 248 ms. Its router was cold, which some of those turns came from. So the wider window would gain about a second. We left it, since clients queue behind it at nodes and forwarders, which this benchmark cannot show.
+
+**The table's build looked in the leader's list first.** That changed which ranges are asked twice, and seed 1 of the simulator's `slow` mode then failed 31 of 8,012 requests, beside a starved node and a lost rack. The driver now chooses as it did before, and the seed passes. That is no cure: [one such seed in twelve](snapshots-by-epochs.md#measured) failed already, and we did not trace this one. The present choice has not been timed, and may miss the caches more.
 
 ## What stands in the way
 

@@ -8,7 +8,7 @@ use countersign_types::seal::Key;
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::wire::attempts::{ToDriver, ToNode};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Bytes, Millis, Outbox, ProcessId, RangeId};
+use countersign_types::{Bytes, Millis, Outbox, ProcessId};
 
 use crate::Router;
 use crate::limits::HELD_BYTES;
@@ -78,10 +78,6 @@ impl Router {
         let (map, is_up) = (self.chain.map(), |&node: &ProcessId| !self.links[node].down);
         let range = map.route(Route::At(key));
         self.leaders.guess(range).filter(is_up).or_else(|| candidates(map, range).into_iter().find(is_up))
-    }
-
-    pub fn guessed_leader(&self, range: RangeId) -> Option<ProcessId> {
-        self.leaders.guess(range)
     }
 
     /// For the range that holds this key and the next ones: the node that its requests would go to, and where it ends.

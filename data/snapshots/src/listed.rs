@@ -1,7 +1,7 @@
 //! The last unmarked changes that nodes have listed before a snapshot's moment.
 //!
 //! The lists stay as they came. To index millions of changes would hold the router's clients up, and nearly every range needs
-//! the one that its leader has listed for it.
+//! one that its own nodes have listed for it.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +21,9 @@ pub enum Unproved {
 
 #[derive(Default)]
 pub struct Listed {
-    /// Each is in the order of its ranges, with a copy's newest change first.
-    lists: BTreeMap<ProcessId, Vec<(RangeId, LastChange)>>,
+    /// In the order in which they came. Each is in that of its ranges, with a copy's newest change first.
+    lists: Vec<Vec<(RangeId, LastChange)>>,
+    places: BTreeMap<ProcessId, usize>,
     /// For the ranges that have said which they need, by their first keys.
     corrected: BTreeMap<Bytes, LastChange>,
 }
@@ -30,7 +31,8 @@ pub struct Listed {
 impl Listed {
     pub fn add(&mut self, node: ProcessId, mut changes: Vec<(RangeId, LastChange)>) {
         changes.sort_by_key(|(range, _)| *range);
-        self.lists.insert(node, changes);
+        self.places.insert(node, self.lists.len());
+        self.lists.push(changes);
     }
 
     /// It is always a listed one, or else that of a range which has never changed.
@@ -47,7 +49,7 @@ impl Listed {
     pub fn correct(&mut self, start: &Bytes, change: LastChange, router: &Router) -> Unproved {
         let range = router.log().map().route(Route::At(start));
         // Any node's word for any range will do, since a hash names its whole log.
-        let lists = self.of_copies(range, router).chain(self.lists.values().map(Vec::as_slice));
+        let lists = self.of_copies(range, router).chain(self.lists.iter().map(Vec::as_slice));
         let is_listed = lists.flatten().any(|it| it.1 == change);
         if !is_listed {
             Unproved::Unlisted
@@ -58,14 +60,11 @@ impl Listed {
         }
     }
 
-    /// The lists of the range's nodes, with its leader's first.
+    /// The lists of the range's voters. The latest is first, since it is the likeliest to have the last write.
     fn of_copies(&self, range: RangeId, router: &Router) -> impl Iterator<Item = &[(RangeId, LastChange)]> {
-        let voters = router.log().map().voters(range).into_iter().map(|seat| seat.node);
-        router
-            .guessed_leader(range)
-            .into_iter()
-            .chain(voters)
-            .filter_map(|node| Some(&self.lists.get(&node)?[..]))
+        let mut voters = router.log().map().voters(range);
+        voters.sort_by_key(|seat| self.places.get(&seat.node));
+        voters.into_iter().rev().filter_map(|seat| Some(&self.lists[*self.places.get(&seat.node)?][..]))
     }
 
     pub fn corrections(&self) -> usize {
