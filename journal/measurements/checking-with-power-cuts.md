@@ -68,8 +68,10 @@ Its 19 faults kill, pause, wipe and cut off nodes, racks, routers, approvers and
 | Build, seed | Commands | Payments; wide reads; reads of snapshots | Moves | Files, and logs among them, that lost writes | Result |
 |---|---|---|---|---|---|
 | `4485502a`, 1 | 93,152 | 2,017; 38; 2,911 | 219 | 32, 22 | All held, but four refusals took 4.002 to 4.004 s |
+| A working copy after `7b8d1659`, with unfinished changes to payments; 2 | 78,238 | 1,247; 19; 1,585 | 150 | 15, 10 | 19 answers took up to 4.8 s, and **15 tags were left undecided**. All else held |
 
-The slowest report of an attack took 0.7 s in the first. Other work left the cluster one to three cores, so it served a few hundred commands a second and took ten minutes.
+The slowest report of an attack took 1.2 s. Other work left the cluster one to three cores, so it served one or two hundred commands a second, and the runs took 10 and 14 minutes.
+In the second, one purge of those tags went unanswered about 80 times, and the judge's search for an order did not end in three minutes. It does not treat equal attempts as one.
 That starvation spoiled two earlier tries. In a short one, a background payment got no answer for two minutes. In the other, which was not judged, **no snapshot was made for three minutes**, since eight starved routers never paused in time, and so the backup never began.
 
 Not tried: a lying node, a drill at the same time as a cut, cut links between routers, sites, five copies, a standby, old disks, and an upgrade.
@@ -77,7 +79,7 @@ Not tried: a lying node, a drill at the same time as a cut, cut links between ro
 ### Answers after 4 s
 
 - **A reply of 16 KiB or more lifts the limit.** For 3.75 s after one, the connection's failed reads are sent again. Beside a lost majority, pipelines with values of 24,000 bytes took 3.9 to 4.65 s, and those with 4,000 bytes or less at most 3.8. The two slow pipelines of [the last check](checking-snapshots-and-batches.md) had such values. The manual excepts "pipelined reads of large values", and the judge does not.
-- A router gives up after 3.5 or 3.75 s, so one that is starved for the rest is late. That fits the four above, and the last check's two jobs, but was not traced.
+- A router gives up after 3.5 or 3.75 s, so one that is starved for the rest is late. That fits the first run's four, six of the second's, and the last check's two jobs, but was not traced. The second's other 13 are those of the clients that read large values.
 
 ## Trying to keep it down
 
