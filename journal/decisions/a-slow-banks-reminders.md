@@ -34,7 +34,7 @@ Reading on showed two more loops, which we did not measure:
 
 In the model at 10,000 a second, the sweep took 20; 24; 23; 33% of the busiest loop before, and 11; 15; 11% after. What is left is the scan itself, and a lookup for each row. **The machine was too crowded to show a gain in rate or latency.** Medians were 375 to 1,098 ms before and 397 to 553 after, with 0 to 39,248 failures and 0 to 46. One more run of the new build ended with no report, and we did not keep its output.
 
-In a simulated cluster whose writes take 120 ms to arrive, no row is now named to its own router. The other three changes were not measured.
+In a simulated cluster whose writes take 120 ms to arrive, 250 payments have rows named to their own router 20 times, and 1,295 without the rule. Our first test of that looked in the wrong list of messages, and passed with the rule taken out. The other three changes were not measured.
 
 ## Rejected without building
 

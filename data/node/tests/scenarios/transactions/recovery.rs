@@ -51,35 +51,39 @@ fn a_dead_routers_payment_is_whole_or_absent_within_a_second() {
 
 /// Each of the second router's writes takes 120 ms to arrive, so all its locks and outcomes outlast a sweep.
 #[test]
-fn rows_that_last_as_long_as_usual_are_named_to_no_one_and_a_dead_routers_still_go_within_a_second() {
+fn rows_that_last_as_long_as_usual_are_seldom_named_and_a_dead_routers_still_go_within_a_second() {
     let mut cluster = two_ranges(3);
     let (mut on_the_way, mut customers, distant) = (VecDeque::new(), 0.., cluster.client_id(1));
+    let hints_in = move |sent: &Sent| match &sent.message {
+        Message::Transaction(TransactionMessage::Old(hints)) if sent.to == distant => hints.len(),
+        _ => 0,
+    };
     let is_slow = move |sent: &Sent| {
         sent.from.id == distant && matches!(sent.message, Message::Client(ClientMessage::Writes { .. }))
     };
     // Returns how many rows have been named to that router.
     let mut pay_for = |cluster: &mut Cluster, duration_ms| {
-        cluster.history.clear();
+        let mut named = 0;
         for _ in 0..duration_ms / TICK_MS {
             for customer in customers.by_ref().take(5).map(|it| format!("{{c{it}}}")) {
                 cluster.submit_command(1, atomic([adjust(&customer, 1), adjust("{zenith}other", 1)]));
             }
             cluster.run(TICK_MS);
             let now_ms = cluster.now_ms();
+            let hints = Vec::from_iter(cluster.lost.extract_if(.., |sent| hints_in(sent) > 0));
+            named += hints.iter().map(hints_in).sum::<usize>();
+            cluster.deliver_again(&hints);
             on_the_way.extend(cluster.lost.drain(..).filter(is_slow).map(|sent| (now_ms + 120, sent)));
             while let Some((_, sent)) = on_the_way.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
                 cluster.deliver_again(&[sent]);
             }
         }
-        let count = |sent: &Sent| match &sent.message {
-            Message::Transaction(TransactionMessage::Old(hints)) if sent.to == distant => hints.len(),
-            _ => 0,
-        };
-        cluster.history.iter().map(count).sum::<usize>()
+        named
     };
-    cluster.lose(move |sent| is_slow(sent) || carries(sent, is_finish));
-    pay_for(&mut cluster, 2_000);
-    assert_eq!(pay_for(&mut cluster, 1_000), 0);
+    cluster.lose(move |sent| is_slow(sent) || hints_in(sent) > 0 || carries(sent, is_finish));
+    assert!(pay_for(&mut cluster, 2_000) > 0, "at first no age is usual");
+    let named = pay_for(&mut cluster, 1_000);
+    assert!(named < 250, "250 payments had {named} rows named");
     cluster.submit_command(0, pay("1", 30));
     pay_for(&mut cluster, 40);
     assert_eq!(cluster.poll_result(0), Some(balances([70, 130])));
