@@ -167,7 +167,8 @@ impl Gathering {
                 }
             }
             Some(stream) if stream.tenure == tenure && is_legible => stream.reach = reach.clone(),
-            _ => {
+            None => return,
+            Some(_) => {
                 (source.stream, self.coverage) = (None, None);
                 return retract(&mut self.undecided, node);
             }
@@ -203,7 +204,10 @@ impl Gathering {
         if self.is_idle || self.awaits_first_pages(map, now_ms) {
             return self.is_idle;
         }
-        if !self.hears_outsiders && !self.troubled.is_empty() && now_ms - self.advanced_ms >= renew_ms(map) {
+        if !self.hears_outsiders
+            && !self.troubled.is_empty()
+            && now_ms - self.advanced_ms >= OUTSIDERS_AFTER_MS
+        {
             (self.hears_outsiders, self.coverage) = (true, None);
         }
         let may_cover = now_ms >= self.covers_at_ms;

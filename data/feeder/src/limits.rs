@@ -45,6 +45,9 @@ pub fn queueing_ms(map: &Map) -> Millis {
     3 * (map.range_count() as Millis / 600)
 }
 
+/// Nodes that a range has left are heard once its present members have had this long. That must come before any gap.
+pub const OUTSIDERS_AFTER_MS: Millis = NEXT_GAP_MS / 2;
+
 /// How long to wait between questions about trouble of this age.
 pub fn again_ms(age_ms: Millis) -> Millis {
     (age_ms / 4).clamp(AGAIN_MS, MAX_AGAIN_MS)
