@@ -31,7 +31,7 @@ impl Usual {
     }
 
     pub fn review(&mut self, paces: &[Pace]) {
-        let probed = || paces.iter().filter(|pace| pace.is_probed);
+        let probed = || paces.iter().filter(|pace| pace.is_probed && !pace.has_hung_up);
         let late = probed().filter(|pace| pace.slowest_ms >= SHARED_LAG_MS).count();
         self.are_most_late = late >= SHARING_FORWARDERS && 2 * late > probed().count();
     }
@@ -76,6 +76,11 @@ impl Pace {
         (self.has_hung_up, self.mean_ms) = (true, self.mean_ms.max(STALL_MS));
     }
 
+    /// It may be no forwarder any more, and so never answer.
+    pub fn note_new_deal(&mut self) {
+        self.is_probed = false;
+    }
+
     pub fn tick(&mut self, now_ms: Millis, usual: Usual) {
         self.owed.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_add(1));
         self.rest_ticks = self.rest_ticks.saturating_sub(1);
@@ -111,5 +116,19 @@ impl Pace {
     /// The present wait counts against a forwarder that an origin would change to, and not against the one that it uses.
     pub fn lag_ms(&self, is_used: bool, now_ms: Millis) -> f32 {
         if is_used { self.mean_ms } else { self.mean_ms.max(self.wait_ms(now_ms)) }
+    }
+}
+
+#[test]
+fn forwarders_that_are_gone_excuse_no_other() {
+    for leave in [Pace::note_hangup, Pace::note_new_deal] {
+        let (mut paces, mut usual) = (<[Pace; 7]>::default(), Usual::default());
+        paces.iter_mut().for_each(|pace| _ = pace.probes(true, 0));
+        paces[1..].iter_mut().for_each(leave);
+        for now_ms in (0..=DOWN_MS).step_by(TICK_MS as usize) {
+            paces.iter_mut().for_each(|pace| pace.tick(now_ms, usual));
+        }
+        usual.review(&paces);
+        assert!(paces[0].is_down(DOWN_MS, usual));
     }
 }

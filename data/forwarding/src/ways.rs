@@ -129,6 +129,7 @@ impl Ways {
             self.paces.resize_with(self.ways.len(), Pace::default);
         }
         self.ways.iter_mut().for_each(|way| way.pair.clear());
+        self.paces.iter_mut().for_each(Pace::note_new_deal);
         for (cell, pair) in charter.cells().iter().zip(pairs) {
             cell.nodes.iter().for_each(|node| self.ways[usize::from(node.0)].pair = pair.clone());
         }
