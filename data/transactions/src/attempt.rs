@@ -207,6 +207,11 @@ impl Attempt {
         matches!(self.stage, Stage::Locking(_))
     }
 
+    /// It waits only for other tags than its home.
+    pub fn is_finishing(&self) -> bool {
+        self.stage == Stage::Finishing
+    }
+
     pub fn has_call(&self) -> bool {
         self.call.is_some()
     }

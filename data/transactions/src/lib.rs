@@ -679,7 +679,8 @@ impl Driver {
 
     fn has_room_to_recover(&self, ranges: &impl Ranges, home: &Bytes) -> bool {
         let later = self.recovering.range((home.clone(), Name::default())..);
-        later.take_while(|(key, _)| key.0 == *home).nth(self.gate.recoveries(ranges, home) - 1).is_none()
+        let own = later.take_while(|(key, _)| key.0 == *home).map(|(_, &place)| &self.attempts[place]);
+        own.filter(|it| !it.is_finishing()).nth(self.gate.recoveries(ranges, home) - 1).is_none()
     }
 
     fn forget(&mut self, home: Bytes, name: Name, until_ms: Millis, now: Now) {

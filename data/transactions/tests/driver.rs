@@ -640,6 +640,20 @@ fn a_slow_home_gets_few_recoveries_at_once_and_holds_up_none_of_another() {
 }
 
 #[test]
+fn recoveries_that_wait_for_another_range_leave_their_home_its_room() {
+    let mut rig = Rig::default();
+    let name = |number| Name { number, driver: 9 };
+    let hint = |number| Hint { name: name(number), home: "z".into(), tag: Some("down".into()) };
+    for number in 0..600 {
+        rig.driver.handle_old(&mut rig.asked, at(3_000), hint(number));
+        assert_eq!(rig.answer(at(3_000), Told::Found(true)).len(), 1, "{number}");
+        rig.answer(at(3_000), Told::Resolved { name: name(number), shares: Vec::new() });
+        assert!(rig.only_unlocks());
+        rig.asked.0.clear();
+    }
+}
+
+#[test]
 fn a_distant_node_that_is_full_gets_one_more_command_in_two_trips_and_not_at_every_review() {
     let mut rig = Rig::default();
     rig.set(&["a", "z"]);
