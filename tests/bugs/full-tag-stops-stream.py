@@ -40,6 +40,6 @@ with Cluster(nodes=3, racks=3, ranges=4, dead_after="10m", range_bytes="4MiB") a
     )
     last = max(n for n, it in enumerate(replies) if not isinstance(it, Err))
     verdict(
-        counts["other SET ran"] > 0.9 * COUNT,
+        counts["other SET ran"] > 0.9 * COUNT and now() - began < 40,
         f"{dict(counts)} in {now() - began:.1f} s; the last that ran was number {last} of {COUNT}",
     )

@@ -26,13 +26,17 @@ LISTS = {
 OPEN, SHORT, GUARDED = ({words[0] for words in lines} for lines in LISTS.values())
 # CI waits for the open ones. One of the others waits out a period of 20 minutes.
 MOST_SECONDS, MOST_SECONDS_IF_OPEN = 2000, 300
-# Other scripts' clusters can take the few tenths of a second that these have to spare.
+# Other scripts' clusters can take the time that these have to spare, or the speed that their triggers need.
 ALONE = {
     "cross-tag-deletes-serialize",
     "crowded-log-gets-nolog",
     "deep-pipeline-late-in-outage",
     "deletes-sharing-a-tag-serialize",
+    "dropped-snapshot-comes-back",
+    "full-tag-stops-stream",
     "paced-pipeline-answered-late",
+    "short-memory-runs-value-as-commands",
+    "short-memory-swallows-commands",
     "slow-log-starves-short-pipeline",
 }
 

@@ -125,7 +125,7 @@ impl Teller {
             Ok(other) if !other.is_unavailable() => panic!("SNAPSHOT CREATE got {other:?}"),
             failed => {
                 count.all += 1;
-                count.unanswered += usize::from(!failed.as_ref().is_ok_and(Reply::asks_to_try_again));
+                count.unanswered += usize::from(failed.is_err());
                 self.next_router();
                 Err(format!("SNAPSHOT CREATE got {failed:?}"))
             }
@@ -152,7 +152,7 @@ impl Teller {
     }
 }
 
-/// How often `SNAPSHOT CREATE` gave no token, and how often it was not refused either.
+/// How often `SNAPSHOT CREATE` gave no token, and how often its router broke off.
 #[derive(Default)]
 pub struct Failed {
     pub all: usize,

@@ -278,7 +278,6 @@ fn a_large_image_replaces_the_rows_that_an_earlier_copy_has_left_and_keeps_them(
     assert_eq!(numbers_sent(&cluster).iter().filter(|it| **it == 0).count(), 1);
 }
 
-/// A voter that needs an image asks the destination too, which then asks for one itself.
 #[test]
 fn an_offer_that_its_manifest_has_overtaken_costs_no_second_round() {
     let (mut cluster, spare) = with_pieces(RulesVersion::V6, 3);
@@ -297,6 +296,7 @@ fn an_offer_that_its_manifest_has_overtaken_costs_no_second_round() {
     assert!(cluster.history.iter().filter_map(piece).all(|it| it.nonce == nonce), "it began again");
 }
 
+/// A voter that needs an image asks the destination too, which then asks for one itself.
 #[test]
 fn nothing_is_streamed_to_a_destination_whose_move_has_yet_to_begin() {
     let mut cluster = Cluster::new(4, 1);

@@ -80,8 +80,6 @@ impl World<'_> {
                 self.ranges.note_delicate(from);
                 if piece.summary.is_some() {
                     self.note_first_piece_sent(piece.nonce);
-                } else {
-                    self.note_later_piece_sent(piece.nonce);
                 }
                 Ok(())
             }

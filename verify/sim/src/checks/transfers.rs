@@ -37,8 +37,6 @@ pub struct Transfers {
     streams: BTreeMap<(ProcessId, RangeId), (u64, Begun)>,
     /// The rounds that a copy asked for in a storm, which may have cost them a holder before their first piece.
     stormy: BTreeSet<u64>,
-    /// The rounds in which a second piece was sent. A first one may reach a copy that has ended its round already.
-    continued: BTreeSet<u64>,
 }
 
 impl Transfers {
@@ -52,10 +50,6 @@ impl Transfers {
 impl World<'_> {
     pub fn note_round(&mut self, nonce: u64) {
         self.transfers.stormy.extend(self.harm.storming.then_some(nonce));
-    }
-
-    pub fn note_later_piece_sent(&mut self, nonce: u64) {
-        self.transfers.continued.insert(nonce);
     }
 
     pub fn note_manifest(&mut self, holder: ProcessId, nonce: u64) {
@@ -79,7 +73,7 @@ impl World<'_> {
     }
 
     pub fn check_transfers(&mut self, node: ProcessId) -> Verdict {
-        let (Transfers { sent, held, offered, open, arrived, streams, stormy, continued }, processes) =
+        let (Transfers { sent, held, offered, open, arrived, streams, stormy }, processes) =
             (&mut self.transfers, &self.processes);
         let arrived = Vec::from_iter(arrived.extract_if(.., |(at, ..)| *at == node));
         let copy = |range| processes[usize::from(node.0)].node()?.copy(range);
@@ -111,7 +105,7 @@ impl World<'_> {
         };
         for (_, range, nonce, is_streamed) in arrived {
             let Some(begun) = copy(range).and_then(|copy| basis(range, nonce, copy)) else { continue };
-            let earlier = streams.remove(&(node, range)).filter(|(round, _)| continued.contains(round));
+            let earlier = streams.remove(&(node, range));
             if earlier.is_some_and(|(round, earlier)| round != nonce && earlier == begun) {
                 self.tally.add("streams thrown away in a calm", 1);
             }
