@@ -11,3 +11,8 @@ The feed, a backup and a drill have never run beside 450 nodes, and transfers ha
 3. With all of these on, what does a rack's loss fail, and is an attack in it reported within 10 s?
 
 A first run looks for what to mend, and a second measures the last build.
+
+## The questions at 1,000 nodes
+
+1. Is [the collapse](1000-nodes-in-cells.md) gone with the default settings, now that [a router's fallback has a budget](../decisions/bounded-fallback.md)? One machine could not show it.
+2. Does a snapshot of a million ranges now spare its router, and what does a rack's loss fail?
