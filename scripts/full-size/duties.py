@@ -60,9 +60,10 @@ class Duties(Machine):
 
     def backup(self, delay: str, shares: str) -> None:
         """DELAY:SHARES. Begins a backup after so many seconds, beside the next steps."""
+        place = f"--to={self.data}/backup.{self.label}.{self.step}"
 
         def make(share: str) -> None:
-            flags = (f"--to={self.data}/backup", f"--share={share}", "--parallel=256", self._encryption())
+            flags = (place, f"--share={share}", "--parallel=256", self._encryption())
             time.sleep(int(delay))
             self._attend(f"backup {share}", self.program, "backup", "create", *flags)
 
