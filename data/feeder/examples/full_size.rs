@@ -21,6 +21,7 @@ use countersign_types::{Machine, Message, Millis, Now, Outbox, Peer, ProcessId, 
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BEATS: usize = 5;
+const ROW_BYTES: usize = 300;
 const PATIENCE_MS: Millis = 30_000;
 
 struct Nodes {
@@ -69,14 +70,19 @@ impl Nodes {
                         rows.push(Row { stamp, home: span.start.clone(), tape: tape.bytes().into() });
                     }
                 }
+                rows.retain(|row| (row.stamp, row.home.clone()) > ask.after);
                 rows.sort_by_key(|row| row.stamp);
+                let fit = ask.page_bytes as usize / ROW_BYTES;
+                let last = rows.get(fit).map(|_| (rows[fit - 1].stamp, rows[fit - 1].home.clone()));
+                rows.truncate(fit);
                 let stretch = |(range, span)| Offer {
                     stretch: Stretch { span, after: Stamp::default(), through: applied(range, ask.through) },
                     may_grow: true,
                     overruled: Vec::new(),
                 };
-                let (stretches, rows) = (copies.into_iter().map(stretch).collect(), rows.into());
-                Some(FeedMessage::Rows { nonce: ask.nonce, tenure: 0, custody, stretches, rows, last: None })
+                let stretches = copies.into_iter().filter(|_| ask.wants_stretches).map(stretch).collect();
+                let rows = rows.into();
+                Some(FeedMessage::Rows { nonce: ask.nonce, tenure: 0, custody, stretches, rows, last })
             }
             _ => None,
         }
@@ -106,8 +112,8 @@ struct Cost {
 }
 
 impl Run {
-    /// Has fewer than [`BEATS`] if the feed stalls.
-    fn costs(&self) -> Vec<Cost> {
+    /// Has fewer if the feed stalls.
+    fn costs(&self, beats: usize) -> Vec<Cost> {
         let mut genesis = testbed::genesis(self.nodes, 15, self.ranges);
         let id = ProcessId(genesis.charter.members.len() as u16);
         genesis.charter.members.push(testbed::member("feeder".into(), Role::Reader, String::new()));
@@ -118,7 +124,7 @@ impl Run {
         let nodes = Nodes { map: keys.map, records: self.records };
         let (mut costs, mut cost) = (Vec::new(), Cost::default());
         let mut answers = VecDeque::<(Peer, u64, Vec<u8>)>::new();
-        while costs.len() < BEATS && cost.elapsed_ms < PATIENCE_MS {
+        while costs.len() < beats && cost.elapsed_ms < PATIENCE_MS {
             let (began, mut out, limit) = (Instant::now(), Outbox::default(), cost.bytes + self.turn_bytes);
             while let Some((from, _, answer)) = answers.pop_front_if(|_| cost.bytes < limit) {
                 cost.bytes += answer.len();
@@ -144,15 +150,15 @@ impl Run {
             }
             for (to, message) in out.messages {
                 let Message::Feed(question) = message else { continue };
-                let (nonce, is_page) = match &question {
-                    FeedMessage::AskRows(ask) => (ask.nonce, true),
+                let (nonce, is_first_page) = match &question {
+                    FeedMessage::AskRows(ask) => (ask.nonce, ask.wants_stretches),
                     FeedMessage::Close(close) => (close.nonce, false),
                     _ => continue,
                 };
                 if answers.iter().all(|(from, own, _)| (*from, *own) != (to, nonce))
                     && let Some(answer) = nodes.answer(to.id, question)
                 {
-                    cost.first_pages += usize::from(is_page);
+                    cost.first_pages += usize::from(is_first_page);
                     // A link is read to its end when its turn comes.
                     let place = answers.iter().rposition(|(from, ..)| *from == to);
                     let answer = (to, nonce, codec::encode(&Message::from(answer)).to_vec());
@@ -168,8 +174,8 @@ fn main() {
     let argument =
         |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("it is a number"));
     let (records, shares) = (argument(1, 300_000).into(), argument(2, 3));
-    let costs =
-        Run { nodes: 450, ranges: 180_000, records, shares, turn_bytes: 2 << 20, is_timed: true }.costs();
+    let costs = Run { nodes: 450, ranges: 180_000, records, shares, turn_bytes: 2 << 20, is_timed: true }
+        .costs(BEATS);
     for Cost { elapsed_ms, spent, bytes, first_pages, unheard, records, gaps } in &costs {
         print!("{records} records and {gaps} gaps after {elapsed_ms} ms: {spent:.2?} of work, ");
         println!("{} MB, {first_pages} first pages, {unheard} nodes unheard", bytes / 1_000_000);
@@ -180,9 +186,18 @@ fn main() {
 #[test]
 fn nodes_whose_answers_queue_at_a_large_clusters_feeder_are_all_heard_and_asked_once() {
     let run = Run { nodes: 22, ranges: 60_000, records: 1_000, shares: 1, turn_bytes: 1, is_timed: false };
-    let costs = run.costs();
+    let costs = run.costs(BEATS);
     let last = costs.get(BEATS - 1).expect("the feed goes on");
     assert_eq!((last.records, last.gaps, last.unheard), (1_000, 0, 0), "{costs:?}");
     let asked: usize = costs.iter().map(|it| it.first_pages).sum();
     assert!(asked <= BEATS * run.nodes, "{costs:?}");
+}
+
+#[test]
+fn nodes_send_their_pages_side_by_side() {
+    // Each has four pages, and each turn is a round trip.
+    let run =
+        Run { nodes: 240, ranges: 590, records: 280_000, shares: 1, turn_bytes: 1 << 30, is_timed: false };
+    let last = run.costs(2).pop().expect("it has two beats");
+    assert!(last.records == 280_000 && last.elapsed_ms < 1_000 + 20 * TICK_MS, "{last:?}");
 }

@@ -63,6 +63,8 @@ pub struct Closing {
     has_listened: bool,
     listened_ms: Millis,
     has_news: bool,
+    /// Until then news waits for the answers that are still to come.
+    weighs_at_ms: Millis,
     witnesses: BTreeMap<ProcessId, Witness>,
     /// In the order of their keys, by the map of this height. Until there is one, all ranges are open.
     open: Vec<Open>,
@@ -144,6 +146,7 @@ impl Closing {
             has_listened: false,
             listened_ms: now.steady_ms,
             has_news: true,
+            weighs_at_ms: now.steady_ms,
             witnesses: BTreeMap::from_iter(
                 map.charter().with_role(Role::Node).map(|it| (it, <_>::default())),
             ),
@@ -183,11 +186,13 @@ impl Closing {
             if self.heard.0 < self.cut.witnesses.len() {
                 self.heard = (self.cut.witnesses.len(), now.steady_ms);
             }
-            let is_quiet = now.steady_ms - self.heard.1 >= queueing_ms(map);
+            let is_quiet = now.steady_ms - self.heard.1 >= queueing_ms(map.range_count());
             self.has_listened = (is_quiet && now.steady_ms - self.begun_ms >= HEARING_MS)
                 || self.witnesses.iter().all(|(&node, it)| it.is_heard || it.is_down || map.is_dead(node));
         }
-        if !self.has_listened || !std::mem::take(&mut self.has_news) {
+        let is_early =
+            now.steady_ms < self.weighs_at_ms && self.witnesses.values().any(|it| it.line.is_waiting());
+        if !self.has_listened || is_early || !std::mem::take(&mut self.has_news) {
             return None;
         }
         let Self { open, witnesses, cut, last, highest, height, is_thorough, .. } = self;
@@ -227,6 +232,8 @@ impl Closing {
             }
         }
         if !open.is_empty() {
+            // A pass also reads past the other copies of those ranges' nodes.
+            self.weighs_at_ms = now.steady_ms + queueing_ms(map.range_count().min(4 * open.len()));
             return None;
         }
         let unheard = witnesses.iter().filter(|(_, it)| !it.is_heard);
@@ -261,6 +268,9 @@ impl Closing {
         now_ms: Millis,
         out: &mut Outbox,
     ) {
+        if self.has_news && now_ms < self.weighs_at_ms {
+            return;
+        }
         let (rest_ms, has_listened) = (again_ms(now_ms - self.listened_ms), self.has_listened);
         let is_due = |it: &Witness| {
             it.line.is_overdue(now_ms)

@@ -216,7 +216,7 @@ impl Gathering {
             return false;
         }
         let coverage = self.coverage.take().unwrap_or_else(|| {
-            (self.covers_at_ms, self.has_newcomer) = (now_ms + queueing_ms(map), false);
+            (self.covers_at_ms, self.has_newcomer) = (now_ms + queueing_ms(map.range_count()), false);
             let streams = self.sources.iter().filter_map(|(&node, it)| Some((node, it.stream.as_ref()?)));
             Coverage::new(
                 wanted(&self.last, &self.cut),
@@ -257,7 +257,7 @@ impl Gathering {
         let is_awaited = |(node, it): (_, &Source)| {
             it.stream.is_none() && !it.is_down && !self.cut.unheard.contains_key(node)
         };
-        (now_ms - self.begun_ms < HEARING_MS || now_ms - self.heard_ms < queueing_ms(map))
+        (now_ms - self.begun_ms < HEARING_MS || now_ms - self.heard_ms < queueing_ms(map.range_count()))
             && (self.sources.is_empty() || self.sources.iter().any(is_awaited))
     }
 
@@ -350,7 +350,10 @@ impl Gathering {
                 _ if is_behind && may_renew(if self.troubled.is_empty() { renew_ms(map) } else { 0 }) => {
                     (self.decided.clone(), true)
                 }
-                Some(reach @ Reach::Through(last)) if *reach <= self.needed => {
+                // One page ahead. Otherwise only the one node that holds the beat up would be sending.
+                Some(reach @ Reach::Through(last))
+                    if *reach <= self.needed || source.asked.0 <= self.decided =>
+                {
                     (last.max(&self.decided).clone(), false)
                 }
                 _ => continue,

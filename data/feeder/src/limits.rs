@@ -20,7 +20,7 @@ pub const MAX_NUDGES: usize = 2_048;
 /// Beyond this many spans a node is asked for all its copies, so that the question fits in a message.
 pub const MAX_ASKED_SPANS: usize = 256;
 
-/// The pages that all nodes together send at once, and the bounds on one. This is about what a feeder holds in memory.
+/// The pages that all nodes together send at once, and the bounds on one. A feeder holds about twice this in memory.
 pub const PAGES_BYTES: usize = 64 << 20;
 pub const PAGE_BYTES: (usize, usize) = (256 << 10, 4 << 20);
 /// On a slow link, pages shrink until each takes about this long, or has this size.
@@ -40,9 +40,9 @@ pub const GAP_BESIDE_DEAD_MS: Millis = 60_000;
 pub const NEXT_GAP_MS: Millis = 2_000;
 
 /// How long answers may queue while the feeder goes through every node's list: 0.9 s at 180,000 ranges, or about three passes.
-/// A beat waits as long after the last new node that it has heard, and works out its coverage no more often.
-pub fn queueing_ms(map: &Map) -> Millis {
-    3 * (map.range_count() as Millis / 600)
+/// A beat waits as long after the last new node that it has heard, and makes such a pass no more often.
+pub fn queueing_ms(ranges: usize) -> Millis {
+    3 * (ranges as Millis / 600)
 }
 
 /// Nodes that a range has left are heard once its present members have had this long. That must come before any gap.
@@ -68,7 +68,7 @@ pub const UNHEARD_BEATS: u64 = 8;
 
 /// During a long beat, a copy that was behind is asked this often whether it has caught up. One of the others may fail.
 pub fn renew_ms(map: &Map) -> Millis {
-    1_000 + 3 * queueing_ms(map)
+    1_000 + 3 * queueing_ms(map.range_count())
 }
 
 /// A beat ends early once the busiest node should have this much of it, if the one before is archived. That fits in the
