@@ -16,3 +16,7 @@ A first run looks for what to mend, and a second measures the last build.
 
 1. Is [the collapse](1000-nodes-in-cells.md) gone with the default settings, now that [a router's fallback has a budget](../decisions/bounded-fallback.md)? One machine could not show it.
 2. Does a snapshot of a million ranges now spare its router, and what does a rack's loss fail?
+
+## A last question
+
+Do feeders that read a page ahead keep up with 180,000 busy ranges? One machine cannot make that load. 300 nodes with four feeders give each the same work as at full size.
