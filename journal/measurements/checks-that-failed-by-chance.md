@@ -12,7 +12,8 @@
 |---|---|---|
 | The test of floods, once | **The product.** A copy assembled entries for each fetch, only to find them too long to send. Its answer was then short, so nothing ended the flood. A lying voter held two turns for 1 s each | It adds up their lengths. 1,000 fetches before an entry of 1 MiB had taken 39 ms, against 3 before one of 40 KiB |
 | A stream thrown away, seed 94 of `proofs` | **The product.** A holder's "still hashing" arrived after its manifest, and undid the agreement | Such an offer is ignored |
-| The same, seeds 173 and 185 | The count. One round was asked for in a storm, which cost it a holder. The other had ended before its first piece came | A stream counts if it was asked for in a calm and had a second piece. It still counts seed 94's, and one in 24 seeds with `stream-to-the-unseated` planted |
+| The same, seeds 173 and 185 | The count. One round was asked for in a storm, which cost it a holder. The other had ended before its first piece came | A stream counts if it was asked for in a calm. Asking for a second piece too would excuse one that is given up after its first, so that was undone. A first piece for a round that has ended still counts, and CI's seeds have none |
+| The same, seed 20 | **The product,** and not such a first piece, as we had guessed. A leader chose index 235 as it handed over, and no one else heeded that. The next chose 240 for the same round. The manifests differed, after the whole image had been streamed | An asker that knows of no choice repeats its question with the index of a manifest that it has. The count is unchanged. This drew 6 of the 30 seeds anew |
 | Two `short-memory` scripts | Their crowd took over 10 s to gather, so the router rightly closed the half-sent request. In a run that passed, the crowd had stopped 2 MiB short of the refusal | The sender keeps moving, and the crowd grows until the router's own count is high enough. 4 of 4 quiet runs then had the refusal. Crowded ones can still miss it, and pass |
 | `full-tag-stops-stream` | Python's `sendall` has one timeout for all its bytes | The timeout is for each piece |
 | `give-up-leaves-keys-closed` | It took any `GET` slower than 50 ms for a closed range, and gave up a restore that had not begun | The pause confirms it, or the restore goes on |

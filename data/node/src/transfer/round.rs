@@ -127,7 +127,9 @@ impl Round {
     pub fn ask(&mut self, env: &Env, out: &mut Actions) {
         if env.now() >= self.ask_at {
             self.ask_at = env.now() + env.peers.patience(ASK_HOLD_MS);
-            self.tell(ImageNote::Hold(self.hold), env, out);
+            // A deposed leader's choice may show only in a manifest. If the next chose again, an image would come in vain.
+            let offered = self.manifests().map(|(_, it)| it.at).next().filter(|_| !self.hold.is_check);
+            self.tell(ImageNote::Hold(Hold { at: self.hold.at.or(offered), ..self.hold }), env, out);
         }
     }
 

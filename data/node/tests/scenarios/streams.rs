@@ -296,6 +296,19 @@ fn an_offer_that_its_manifest_has_overtaken_costs_no_second_round() {
     assert!(cluster.history.iter().filter_map(piece).all(|it| it.nonce == nonce), "it began again");
 }
 
+/// No one heeds the choice of a leader that has just been deposed, and the next must not make another.
+#[test]
+fn an_index_that_shows_only_in_a_manifest_is_asked_for() {
+    let (mut cluster, spare) = with_pieces(RulesVersion::V6, 3);
+    cluster.lose(|sent| bodies(sent).iter().any(|it| matches!(it, Body::Image(ImageNote::HoldFor(..)))));
+    cluster.run_until("the first piece came", |it| it.history.iter().any(|sent| piece(sent).is_some()));
+    assert!(!cluster.lost.is_empty());
+    let nonce = cluster.history.iter().find_map(piece).unwrap().nonce;
+    cluster.heal();
+    assert_repaired(&mut cluster, spare);
+    assert!(cluster.history.iter().filter_map(piece).all(|it| it.nonce == nonce), "it began again");
+}
+
 /// A voter that needs an image asks the destination too, which then asks for one itself.
 #[test]
 fn nothing_is_streamed_to_a_destination_whose_move_has_yet_to_begin() {
