@@ -310,7 +310,7 @@
 - [Checking the tests that changed with the feed and the write path](measurements/checking-the-tests-of-the-feed-and-write-path.md). No edit hides a lost write or a wrong answer, and no fault test's limit was raised. The scenarios no longer cover the way in which large clusters replicate, and four smaller things are tested less.
 - [Checking the tests that changed with transactions and scale](measurements/checking-the-tests-of-transactions-and-scale.md). No edit hides a lost write. One check was weakened where the manual still promises more: snapshots and reads need not fit one order. Several others are looser than their reasons require.
 - [Trying to make or lose money with transactions](measurements/checking-transactions.md). A tester who wrote none of it found no loss and no wrong answer on real clusters, and one sentence of the manual that promised too much.
-- [Checking with power cuts](measurements/checking-with-power-cuts.md). The promises listed again, a record in cells under cuts that lose unsynced writes, and attempts to keep a cluster down. Nothing was lost, and no cluster stayed down. The 4 s limit and the 5 s of recovery were missed.
+- [Checking with power cuts](measurements/checking-with-power-cuts.md). The promises listed again, a record in cells under cuts that lose unsynced writes, and attempts to keep a cluster down. Nothing was lost, and no cluster stayed down. The 4 s limit and the 5 s of recovery were missed. Two records on a later build kept every promise that they judge, the 4 s included.
 - [Checks that failed by chance](measurements/checks-that-failed-by-chance.md). Crowded rounds of the short scripts, and two failures that had been put down to load. Two were faults of the product, and three scripts had stopped testing their bugs.
 - [A restore of cold data](measurements/cold-restore.md)
 - [What one history costs in speed](measurements/cost-of-one-history.md). The realistic peak fell by 28%, with encryption and read leases included. The target was a tenth at most.

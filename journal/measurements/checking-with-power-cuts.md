@@ -1,6 +1,6 @@
 # Checking with power cuts
 
-> **Checking.** The promises listed again, a record in cells under cuts that lose unsynced writes, and attempts to keep a cluster down. Nothing was lost, and no cluster stayed down. The 4 s limit and the 5 s of recovery were missed.
+> **Checking.** The promises listed again, a record in cells under cuts that lose unsynced writes, and attempts to keep a cluster down. Nothing was lost, and no cluster stayed down. The 4 s limit and the 5 s of recovery were missed. Two records on a later build kept every promise that they judge, the 4 s included.
 
 The checker was a model that had written none of the product. The build was `4485502a`, and so was the manual, apart from the README.
 
@@ -118,3 +118,18 @@ At 85% the mixed load is at its knee: p99 was 2 s before any trigger in two furt
 Five more surges never began. In three the generator's logins got no reply for 10 s, and in one no operation succeeded, neither of which was traced. The fifth met the limit of 20,000 open files, so at most 24,000 connections were tried.
 
 Small clusters cannot show what needs hundreds of machines. A clearing day on 450 nodes, with this build, failed more and more payments after a rack's loss until its load ended.
+
+## On the last build
+
+Another checker, which had also written none of the product, made [the record](#the-record) twice on `6fc6804c`, with the same faults, drills and judges. Each run took five and a half minutes on twelve shared cores. There were no other tries.
+
+| Seed | Commands | Payments; wide reads; reads of snapshots | Moves | Files, and logs among them, that lost writes | Slowest answer | Slowest report |
+|---|---|---|---|---|---|---|
+| 3 | 222,681 | 7,422; 350; 3,123 | 433 | 42, 39 | 3.84 s | 0.64 s |
+| 4 | 211,010 | 6,124; 330; 3,159 | 374 | 26, 22 | 3.79 s | 0.64 s |
+
+**Every judge passed both, and no tag was left undecided.** No acknowledged write was lost, no answer was wrong, and the feed had each payment once. Each backup was restored as one moment. Every drill was refused, and faults raised no accusation.
+Five requests waited over 4 s and then lost their connections. Each had gone to a router whose power was cut, which the judge excuses.
+
+Not tried: the promises with no star, the cases that the first record left out, torn sectors, overload, and the 5 s of recovery. Clients sent under 1,000 commands a second. Nothing here tests the rate of moves, the slow funnel or the full size, and nothing checks that the backup is encrypted.
+A later change to how copies are sent, `da7d6eb2`, was not in this build.
