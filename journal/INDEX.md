@@ -342,6 +342,7 @@
 - [The targets since `5afc9e75`](measurements/targets-after-format-5.md). The features were built. Nearly every target for speed and scale was missed, and mixed traffic is slower than in `5afc9e75`.
 - [Tests made strict again](measurements/tests-made-strict-again.md). Some tests were loosened when cells, streams and deposits came. With their old demands back, five fail, and are kept as known issues.
 - [The guide waited for a waiver that was not needed](measurements/the-guide-waited-for-a-waiver.md). The test of the operator's guide hung now and then. Its staged outage killed a node that could be empty, and an empty node does not count towards the limit on deaths.
+- [The last build against the release](measurements/the-last-build-against-the-release.md). `d9361695` in turns with the release, `99e6cc69`. A cell stays near 10 ms at 130,000 a second, where the release did at 60,000, and a pool of connections is served 1.7 to 1.9 times as fast. **No target is met.** The host was busy for half of the runs, and payments gain clearly only in the quiet pair.
 - [The last build, against `5afc9e75`](measurements/the-last-build.md). On aged data it serves 1.3 to 2 times as much as the release, and on data in memory 0.7 to 0.9. Both builds failed some requests under minutes of payments at peak.
 - [The last build's long checks](measurements/the-last-long-checks.md). Someone who wrote none of the code ran a soak, the rolling upgrade, three installations and the fixed bugs' long scripts. Nothing was lost, and no answer was wrong. Five scripts failed on an overloaded machine, and held when they were run again.
 - [The last seeds](measurements/the-last-seeds.md). Of 20,000 new seeds on the last build, 24 failed. On ten earlier builds, 94 of 65,626 did. None showed a client a wrong answer. Two showed an honest copy that went wrong, and are fixed. In a third, which is open, a copy with an altered row differs in a snapshot's id.
