@@ -135,7 +135,7 @@ def machine(work: Path) -> None:
 
 
 def network(work: Path, layout: Layout, own: int) -> None:
-    """Each second: bare round trips to machines drawn at random, and when another rack was last heard."""
+    """Each second: bare round trips to machines drawn at random, and when one outside the racks was last heard."""
     peers = [(socket.gethostbyname(layout.name(number)), PROBE_PORT) for number in layout.machines]
     link, address, heard = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), peers.pop(own), 0.0
     link.bind(address if layout.is_rehearsal else ("", PROBE_PORT))
@@ -148,7 +148,7 @@ def network(work: Path, layout: Layout, own: int) -> None:
             while select.select([link], [], [], max(0, until - time.monotonic()))[0]:
                 packet, peer = link.recvfrom(PROBE.size)
                 is_echo, sent, sender = PROBE.unpack(packet)
-                if sender // layout.per_rack != own // layout.per_rack:
+                if sender not in layout.node_machines:
                     heard = time.time()
                 if is_echo:
                     trips[step_of((time.monotonic() - sent) * 1e6)] += 1
