@@ -119,7 +119,7 @@
 - [Congestion that feeds itself](decisions/congestion.md). Retries that do not feed on themselves.
 - [Convoys for contested keys](decisions/convoys.md). On 450 nodes, reads of the few busiest keys were asked up to eight times, and their nodes set the peak. They now take the log, one request at a time. The peak rose by 13%. On one machine that cost 18%, so a convoy now begins only after a slow read.
 - [Prefetches that the processor drops](decisions/dropped-prefetches.md). Our bursts of prefetches mostly did nothing. A node now asks for each copy a few calls ahead, in four steps.
-- [Feeders of a large map](decisions/feeders-of-a-large-map.md). On 450 nodes the feed archived no loaded beat at all: each late answer had the feeder work out its coverage again, which made the other answers later. Its waits now grow with the map.
+- [Feeders of a large map](decisions/feeders-of-a-large-map.md). On 450 nodes the feed archived no loaded beat at all: each late answer had the feeder work out its coverage again, which made the other answers later. Its waits now grow with the map, and it reads a page ahead of each node. It then lagged by 30 s.
 - [Fewer partners for each node](decisions/fewer-partners.md). No cells: they raise the peak, but not the rate within 10 ms. **Later reversed.** Cells are the default.
 - [The stalls under `realistic`](decisions/first-touches.md). Four in five long turns were a loop's first use of a huge page. Another thread now comes first for every size of block, in routers too.
 - [Leaders and splits that follow the load](decisions/following-the-load.md). Leaders compare their nodes' work, and hand over or split.
@@ -286,7 +286,7 @@
 - [450 nodes again, with one history](measurements/450-nodes-again.md)
 - [450 nodes, forwarded](measurements/450-nodes-forwarded.md). Forwarders and a router's threads halved a single request's median. **The peak, the CPU and a rack's loss got worse.**
 - [450 nodes in cells](measurements/450-nodes-in-cells.md). Cells tripled the peak, and a rack's loss failed 738 requests and was repaired in 22 s. The routers' links now set the latency.
-- [A clearing day](measurements/a-clearing-day.md). Not yet run: the questions come first.
+- [A clearing day, and the last large runs](measurements/a-clearing-day.md). 450 nodes peak at 3.3 million, and a rack's loss fails 2 requests. 1,005 nodes no longer collapse, and peak at 5.4 million. **The clearing day fails:** the busiest bank's node refuses payments, the feed lagged without end, and no backup ended within the minute.
 - [Aged data, against the release](measurements/aged-data-against-the-release.md). No target for aged data is shown to be met. The run found a regression: the idle class starved the store's I/O.
 - [The baseline](measurements/baseline.md). The cluster before any work on its speed.
 - [Tests that changed with the code](measurements/changed-tests.md). Which changes to fault tests were looser, and what became of each.

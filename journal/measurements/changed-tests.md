@@ -333,3 +333,33 @@ The reader also made [two more planted bugs larger](planted-bugs.md#the-fifth-ru
 | `short-pause-in-large-cluster` and `accuse-after-repeated-answer` | As strict. Each new edit takes out the same guard |
 | A helper moved in `known_issues/reports.rs`, later (`d245df96`) | As strict |
 | Shared set-ups in `congestion.rs`, `repairs.rs`, `refusals.rs`, `forks.rs` and the scenarios' `cluster.rs`, the count of spills, and the lists of `tests/bugs` | As strict. No script left a list that CI runs |
+
+## The changes since `4485502a`, checked
+
+Every test that lost or changed lines since 4485502a, judged from the diff by someone who wrote none of them. None was run for this.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's count of streams thrown away | A round asked for in a storm does not count, nor one with no second piece | **Looser.** It misses a stream that is given up in a calm after its first piece |
+| Planted bug `standby-replays-twice` | It replays all old stretches, not only the last, and a second test must catch it | **Looser.** No test need notice a single repeated beat |
+| Trial balances amid crashes: snapshots left open | Parts are counted too, after refusals and at the end. `UNKNOWN` excuses a whole one | Stricter for parts. **Looser** for a whole one that a live router leaves after `UNKNOWN` |
+| `full-tag-stops-stream` | The 30 s for sending are for each piece, not for all | **Looser.** A stream that crawls passes |
+| Two `short-memory` scripts | The sender keeps moving, and the crowd grows to 447 MiB | Stricter on a quiet machine. **Looser** on a crowded one, where they can pass with no refusal |
+| Five other scripts that stream | The same timeout for each piece | As strict. They send little, and their verdicts are the same |
+| The record of promises, and five scripts with thin margins | No other cluster runs beside them | As strict in limits and faults. They no longer meet other tests' load |
+| `give-up-leaves-keys-closed` | A pause of 1 s confirms that a range is closed | Stricter. Not run against its old bug |
+| `resumed-restore-keeps-damaged-rows` | The backup is plain, and the first restore must fail | Stricter. It had stopped testing its bug |
+| The ledger's teller | It tries again after `PARTIAL` | As strict. It already did after the other reply for running out of time |
+| `a_slow_homes_hints_of_an_outcome…` | A failed `Forget` must be repeated for 7 s, and hints heeded after that | As strict, for the new behaviour |
+| `a_late_node_takes_fewer_steps…` | The floor is 50 steps a second, not 25 | As strict. It still compares exact figures |
+| `envelopes_keep_a_round_trip_apart…` | A round trip of 40 ms, not 50 | As strict. A new test has exact figures for 80 and 160 ms |
+| Tests of a snapshot's round | They count answers, where they counted a list | As strict |
+| Tests of background jobs, of threads and of spacing, the router's rig, the promises' kit | Arguments and names | As strict. Same inputs and limits |
+| The check of open scripts | It reads `docs/known-issues.md`, not the README | As strict |
+| Planted bugs `no-direct-ping` and `unlock-without-the-home` | They follow the new source | As strict |
+| Planted bug `open-after-change` | The simulator must catch it too | Stricter |
+| `kit_store.py`, `open.txt` and three scripts' comments | An unused function is gone, and words changed | As strict |
+
+**The first four were then made as strict as before.** The count of streams again includes those with no second piece, and at once found [a real fault](checks-that-failed-by-chance.md). The old planted bug is back beside the wider one. `UNKNOWN` excuses no snapshot. The stream has 40 s in all, where its sending had 30, with no neighbour. The two `short-memory` scripts run alone, and could still pass with no refusal.
+
+One more change had no reader. The test that a restarted site serves within 2 s took 2.03 s once, beside a build of higher priority, and takes 1.75 to 1.81 s otherwise. Approvers must wait for 1.5 s of that. It now runs with no other cluster beside it, under the same limit.
