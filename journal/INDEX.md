@@ -340,6 +340,7 @@
 - [Seen once, and not traced](measurements/seen-once.md). Single runs that went wrong, which no test repeats. None lost a write or gave a wrong answer.
 - [Each change to the write path, by itself](measurements/switches-drawn-by-the-clock.md). Separate runs differ by 20%, which hid every change. Switches that flip every 50 ms inside one run show them to within a few percent.
 - [The targets since `5afc9e75`](measurements/targets-after-format-5.md). The features were built. Nearly every target for speed and scale was missed, and mixed traffic is slower than in `5afc9e75`.
+- [The targets of format 8](measurements/targets-of-format-8.md). Each target of the round beside its result, what stands in the way, and the bugs that are left. Nearly every target for speed was missed, and the clearing day fails. All but one of the listed losses are closed or much reduced.
 - [Tests made strict again](measurements/tests-made-strict-again.md). Some tests were loosened when cells, streams and deposits came. With their old demands back, five fail, and are kept as known issues.
 - [The guide waited for a waiver that was not needed](measurements/the-guide-waited-for-a-waiver.md). The test of the operator's guide hung now and then. Its staged outage killed a node that could be empty, and an empty node does not count towards the limit on deaths.
 - [The last build against the release](measurements/the-last-build-against-the-release.md). `d9361695` in turns with the release, `99e6cc69`. A cell stays near 10 ms at 130,000 a second, where the release did at 60,000, and a pool of connections is served 1.7 to 1.9 times as fast. **No target is met.** The host was busy for half of the runs, and payments gain clearly only in the quiet pair.
