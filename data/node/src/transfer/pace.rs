@@ -97,7 +97,8 @@ impl Pace {
         if has_moved {
             pace.allowed_through = pace.allowed_through.max(last) + (replayed - pace.replayed) / 2;
             (pace.replayed, pace.moved_at) = (replayed, now);
-            if replayed - pace.stride.0 > half_a_slice(copy, env) {
+            // A new image can put it behind its last stride.
+            if replayed.checked_sub(pace.stride.0).is_none_or(|it| it > half_a_slice(copy, env)) {
                 pace.stride = (replayed, now + STRIDE_MS);
             }
             if now - pace.lap.began_at >= LAP_MS {
