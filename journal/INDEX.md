@@ -319,7 +319,7 @@
 - [Every command, beside the last release](measurements/every-command-again.md). Most commands take what they took in `5afc9e75`, or up to twice that. Nothing stood out enough to mend.
 - [Where the main job's time goes at `99e6cc69`](measurements/everyone-talks-to-everyone.md). On 450 nodes the product did not hold its load through a rack's loss. Machines mostly sent packets, and a prototype of cells doubled the peak.
 - [Do the tests of 0.2.0's faults fail on 0.2.0?](measurements/faults-of-0.2.0.md). Each fault's test, run against the release that had it.
-- [The last checks of format 8](measurements/last-checks-of-format-8.md). New seeds, every bug's script and a clean clone, on the last build. No client got a wrong answer.
+- [The last checks of format 8](measurements/last-checks-of-format-8.md). 43 of 10,000 new seeds failed, over half of them beside slow nodes, and none gave a client a wrong answer. Three old scripts no longer pass, for reasons that are known. A clean clone and an install from git run the demo.
 - [One history and the other wrong answers, against their targets](measurements/one-history-against-its-targets.md). The protocol and the fixes were built. The target for speed was missed, some seeds fail, and honest clusters have one new way to stop.
 - [Past performance](measurements/past-performance.md). Every run of 0.3.0 and earlier that the page on performance once held.
 - [What each release changed, in full](measurements/past-releases.md). The long lists that the changelog sums up.

@@ -106,6 +106,8 @@ Only the snapshots are of `d9361695`. The rest are of earlier builds, and on one
 
 ## Bugs that we know of, for the next round
 
+[The last seeds and scripts](last-checks-of-format-8.md) found more, which that page lists.
+
 Most are in [the known issues](../../docs/known-issues.md), or were [seen once](seen-once.md). Neither page has these.
 
 | Where | Open in the product |
