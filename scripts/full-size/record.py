@@ -135,7 +135,7 @@ def machine(work: Path) -> None:
 
 
 def network(work: Path, layout: Layout, own: int) -> None:
-    """Each second: bare round trips to machines drawn at random, and when one outside the racks was last heard."""
+    """Each second: bare round trips to machines drawn at random, and when one with no node was heard."""
     peers = [(socket.gethostbyname(layout.name(number)), PROBE_PORT) for number in layout.machines]
     link, address, heard = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), peers.pop(own), 0.0
     link.bind(address if layout.is_rehearsal else ("", PROBE_PORT))
